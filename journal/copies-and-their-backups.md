@@ -25,17 +25,15 @@ A reader has no cluster to ask. So each manifest carries the authors of the whol
 Four fixes in a row guessed who had written ef3e152a's manifests, from the audit entries in them, the times of commands and stops, and where links led. Tests broke each one, both ways.
 No guess can work. A drill that stops its job under ef3e152a has the same records as a real cluster that does so, and both see a chain that ends before the stop.
 
-So there are three answers, and not two.
-
 | the cluster's records | the round |
 | --- | --- |
 | name the place's newest manifest, to the nanosecond | goes on. A copy has such a record only if the real cluster has written nothing since, which is [`copy-writes-first`](bugs/bug-copy-writes-first.md). |
-| say where the place's job ended, and the place goes on from there | records a fork. That is wrong [in one case](bugs/upgrade-link-moved-on.md). |
-| say neither | fails, and leaves the backups as they are. The operator can name the manifest in a file `adopt-T`. |
+| do not | records a fork, [even if no copy exists](bugs/upgrade-link-moved-on.md). The operator can name the manifest in a file `adopt-T`, which lifts the forks before T. |
 
 ef3e152a records no fork when it goes on beside an upgraded drill. A reader finds that, since a signed and an unsigned manifest then continue the same one.
 
 **The cost.** A place needs the operator's step if ef3e152a stopped its job or pushed it out, or if its newest manifest is lost before this release has written one.
-The audit trail is left with one use, which can only make a round stricter: it [also records a fork](bugs/upgrade-drill-in-a-stopped-place.md) if the trail lacks the command behind the place's last backup.
 
-**Weighed, and not built:** in the third case, begin a new full backup, and keep prunes from the older ones. That needs no step, but a plain restore would then give a drill's state, though the real cluster had written first.
+**What failed:** a third answer, which refused the place but left no fork. A prune and a restore [then went by a drill's backups](bugs/upgrade-drill-in-a-stopped-place.md).
+
+**Weighed, and not built:** without proof, begin a new full backup, and keep prunes from the older ones. That needs no step, but a plain restore would then give a drill's state, though the real cluster had written first.

@@ -137,7 +137,14 @@ func (s *session) warnUnheld(err error) {
 // hold has the nodes mark the place if this command may not. A mark that release fails to delete lapses.
 func (s *session) hold(ctx context.Context, bucket backup.Bucket, h admin.Hold) (release func()) {
 	own, later := backup.Hold{At: h.Base, By: fmt.Sprint(h.ID)}, context.WithoutCancel(ctx)
-	err := own.Take(ctx, bucket, time.Now())
+	taken := make(chan error, 1)
+	go func() { taken <- own.Take(ctx, bucket, time.Now()) }() // which outlasts ctx
+	var err error
+	select {
+	case err = <-taken:
+	case <-ctx.Done():
+		return func() {}
+	}
 	if err != nil && s.admin.Hold(ctx, h) == nil {
 		return func() { _ = s.admin.Release(later, h) }
 	}

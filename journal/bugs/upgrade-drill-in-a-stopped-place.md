@@ -6,9 +6,9 @@
 
 **The cause.** With no record of the job, the round left no mark for readers.
 
-**The fix.** It records a fork if its trail lacks the backup command that the place's manifests show last.
-A drill that only goes on with a following job gives no command. If ef3e152a then stops the real job, no record differs from those of a cluster that wrote it all, so that is part of `copy-writes-first`.
+**The fix.** Every such refusal records a fork, which the `adopt-` file lifts. That also covers `upgrade-nightly-drill-then-stop`.
+A first fix forked only if the trail lacked the place's last backup command. It missed a drill that went on with a following job (`upgrade-following-drill`), and offered no way out once the trail had aged (`upgrade-stopped-place-old-trail`).
 
-**The cost.** If ef3e152a stopped a job, and about 400 later commands have pushed its own out of the trail, its place gets a fork too.
+**The cost.** The real cluster's own place [is forked too](upgrade-link-moved-on.md), until that step.
 
-**The test.** `TestUnprovenPlaceIsForkedIfAnUnknownCommandWroteThere`.
+**The test.** `TestUnprovenPlaceIsForkedUntilItIsAdopted`.

@@ -10,4 +10,4 @@
 
 **The cost.** A step for the operator, if ef3e152a stopped the place's job.
 
-**The test.** `TestUnprovenPlaceIsNeitherTakenNorForked`.
+**The test.** `TestUnprovenPlaceIsForkedUntilItIsAdopted`.

@@ -10,5 +10,6 @@ This bug is open.
 
 **Two fixes failed.** They matched a manifest to a backup command in the audit trail, by its time. The first gave false forks of its own, and both [let a drill take the real place](upgrade-rehearsal-with-own-mount.md), which is worse. So [they are gone](../copies-and-their-backups.md#manifests-that-name-no-author).
 To record no fork here would let a restore give a drill's state after the real cluster had tried to back up.
+The same goes for any place whose job ef3e152a stopped or pushed out. The operator's `adopt-` file lifts the fork.
 
 **The test.** `TestStoppedJobOfAnotherNameIsNoCopy` is expected to fail.

@@ -6,8 +6,8 @@
 
 **The cause.** A round guessed from audit entries and times who had written those manifests, and a failed guess was a fork.
 
-**The fix.** [It does not guess](../copies-and-their-backups.md#manifests-that-name-no-author). The backup fails until the operator names the manifest, and restores and prunes work meanwhile.
+**The fix.** [It does not guess](../copies-and-their-backups.md#manifests-that-name-no-author). It still records a fork, but one empty file lifts that and keeps the place in use.
 
-**The cost.** That one step.
+**The cost.** That one step, which stays [a known issue](upgrade-link-moved-on.md).
 
-**The test.** `TestUnprovenPlaceIsNeitherTakenNorForked`.
+**The test.** `TestUnprovenPlaceIsForkedUntilItIsAdopted`.

@@ -11,4 +11,4 @@ A job's `begun` and a round's `after` are gone, since they rose with rounds that
 
 **The cost.** The system keyspace keeps the times of up to 64 places.
 
-**The tests.** `TestStopDoesNotHideACopyOfAnEarlierRelease` and `TestUnprovenPlaceIsNeitherTakenNorForked`.
+**The tests.** `TestStopDoesNotHideACopyOfAnEarlierRelease` and `TestUnprovenPlaceIsForkedUntilItIsAdopted`.

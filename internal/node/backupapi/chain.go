@@ -40,10 +40,7 @@ func (r *round) checkPlace(ctx context.Context) error {
 	if next := r.chain.nextLook.Load(); next != nil && time.Now().Before(*next) && !r.awaited && !r.name.Full() {
 		return nil
 	}
-	if err := r.requireAlone(ctx); err != nil || !r.name.Full() {
-		return err
-	}
-	return r.requireProof(ctx)
+	return r.requireAlone(ctx)
 }
 
 // lookAgain follows the writing of a manifest, and is never left out.

@@ -16,7 +16,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
-	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -64,41 +63,55 @@ func (r *round) sign(ctx context.Context, c *system.Copy, m *backup.Manifest) er
 	return nil
 }
 
-// requireAlone fails with AlreadyExists unless the cluster has written the manifests that follow the job's latest.
-// If the job has none, that goes for the place's newest, whose author has looked further back.
-func (r *round) requireAlone(ctx context.Context) error {
-	if r.name.Timestamp <= r.latest { // a full backup of a time that the changes have reached
-		return nil
+// inQuestion returns the manifests that follow the job's latest. A full backup's place may lack that and any later one, and then all of them are.
+func (r *round) inQuestion(ctx context.Context) ([]backup.Name, error) {
+	names, err := backup.ListLater(ctx, r.bucket, max(r.latest-1, 0))
+	switch {
+	case err != nil:
+		return nil, err
+	case r.name.Full() && r.latest != 0 && !slices.ContainsFunc(names, r.isOther):
+		return backup.ListManifests(ctx, r.bucket)
+	case r.name.Timestamp <= r.latest: // a full backup of a time that the changes have reached
+		return nil, nil
 	}
-	later, err := backup.ListLater(ctx, r.bucket, r.latest)
-	if err != nil || !slices.ContainsFunc(later, func(n backup.Name) bool { return n != r.name }) {
+	return slices.DeleteFunc(names, func(n backup.Name) bool { return n.Timestamp == r.latest }), nil
+}
+
+func (r *round) isOther(n backup.Name) bool { return n != r.name }
+
+// requireAlone records a fork, and fails, unless the cluster has written the manifests that follow the job's latest.
+// If the place has none of the job's, that goes for its newest, whose author has looked further back.
+func (r *round) requireAlone(ctx context.Context) error {
+	names, err := r.inQuestion(ctx)
+	if err != nil || !slices.ContainsFunc(names, r.isOther) {
 		return err
 	}
 	q, err := r.inquire(ctx)
 	if err != nil {
 		return err
 	}
-	stranger, verdict := -1, ""
-	for i, n := range slices.Backward(later) {
-		by, err := q.originOf(ctx, n, later[:i])
+	stranger, verdict := -1, error(nil)
+	for i, n := range slices.Backward(names) {
+		by, err := q.originOf(ctx, n)
 		if r.moved(); err != nil {
 			return err
 		} else if by == aCopy {
-			stranger, verdict = i, writtenByACopy(n)
+			stranger, verdict = i, status.Error(codes.AlreadyExists, writtenByACopy(n))
 		} else if by == forgotten { // it may be a copy's, so a restore must ask too
-			stranger, verdict = i, cmp.Or(verdict, "the cluster no longer knows whether it wrote "+n.File()+" there, or a copy of it did; back it up to a new place")
-		} else if by != nobody && r.latest == 0 {
+			stranger, verdict = i, cmp.Or(verdict, status.Errorf(codes.AlreadyExists, "the cluster no longer knows whether it wrote %s there, or a copy of it did; back it up to a new place", n.File()))
+		} else if by == unproven {
+			through, _ := q.proof()
+			stranger, verdict = slices.IndexFunc(names, func(n backup.Name) bool { return n.Timestamp > through }), cmp.Or(verdict, r.needsAdoption(n))
+			break
+		} else if by != nobody && (r.latest == 0 || n.Timestamp < r.latest) {
 			break
 		}
 	}
 	if stranger < 0 {
 		return nil
 	}
-	fork := backup.ForkBefore(later[:stranger], later[stranger:])
-	if err := min(fork, backup.Fork(cmp.Or(r.latest, r.name.Timestamp))).Record(ctx, r.bucket); err != nil {
-		return err
-	}
-	return status.Error(codes.AlreadyExists, verdict)
+	fork := min(backup.ForkBefore(names[:stranger], names[stranger:]), backup.Fork(cmp.Or(r.latest, r.name.Timestamp)))
+	return cmp.Or(max(fork, backup.Fork(q.adopted)).Record(ctx, r.bucket), verdict) // an earlier one would be void
 }
 
 func writtenByACopy(n backup.Name) string {
@@ -111,21 +124,24 @@ type inquiry struct {
 	cluster *system.Copy
 	authors *backup.Authors
 	earlier []*seampb.BackupJob
-	proof   func() (proof, error)
-	// commands has what commandBehind has read.
-	commands map[backup.Name]string
+	// adopted is the time that the operator's mark names, and proof is findProof.
+	adopted int64
+	proof   func() (int64, error)
 }
 
 func (r *round) inquire(ctx context.Context) (*inquiry, error) {
-	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, string(systemapi.Admin))
+	c, err := r.cfg.System.Read(ctx, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey)
 	if err != nil {
 		return nil, err
 	}
-	j, q := c.Backup(r.to), &inquiry{round: r, cluster: c, commands: map[backup.Name]string{}}
+	j, q := c.Backup(r.to), &inquiry{round: r, cluster: c}
 	if j.GetEpoch() != r.epoch || !slices.ContainsFunc(j.Rounds(), func(own *seampb.BackupRound) bool { return nameOf(j, own) == r.name }) {
 		return nil, status.Error(codes.Unavailable, errDeposed.Error()) // the job itself has gone on, so this round can judge nothing
 	}
-	q.proof = sync.OnceValues(func() (proof, error) { return q.findProof(ctx) })
+	if q.adopted, err = backup.Adopted(ctx, r.bucket); err != nil {
+		return nil, err
+	}
+	q.proof = sync.OnceValues(func() (int64, error) { return q.findProof(ctx) })
 	if q.earlier, err = earlierJobs(c); err == nil {
 		q.authors, err = authorsIn(c)
 	}
@@ -145,8 +161,7 @@ const (
 	unproven
 )
 
-// originOf is also given the earlier manifests that are in question.
-func (q *inquiry) originOf(ctx context.Context, n backup.Name, earlier []backup.Name) (origin, error) {
+func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
 	if n == q.name {
 		return nobody, nil
 	}
@@ -156,7 +171,10 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name, earlier []backup.
 	case err != nil:
 		return nobody, err
 	case m.Author == 0:
-		return q.originOfUnsigned(ctx, n, earlier)
+		if through, err := q.proof(); err != nil || n.Timestamp > through {
+			return unproven, err
+		}
+		return thisCluster, nil
 	case q.authors.Of(m) != nil:
 		return thisCluster, nil
 	case q.authors.Disown(m):

@@ -1,7 +1,6 @@
 package backupapi
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"testing"
@@ -151,7 +150,7 @@ func TestSlowPlaceUnderAnotherNameIsNotForked(t *testing.T) {
 			r.calls.Store(link, new(calls)) // which has no slot for a call
 			writeFull(t, r.bucket, 25, author)
 			writeFull(t, r.bucket, 30, author)
-			r.requireEnd(t, cmp.Or(r.requireAlone(t.Context()), r.requireProof(t.Context())), codes.OK, 0)
+			r.requireEnd(t, r.requireAlone(t.Context()), codes.OK, 0)
 		})
 	}
 }

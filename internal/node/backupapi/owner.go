@@ -113,7 +113,7 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 		if err != nil {
 			return nil, err
 		}
-		earlier, err := saveEarlier(c, nil)
+		earlier, err := saveEarlier(c)
 		if err != nil {
 			return nil, err
 		}

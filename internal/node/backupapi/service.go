@@ -35,8 +35,6 @@ const (
 	silence, longestSilence = 2500 * time.Millisecond, 30 * time.Second
 	// placeWithin bounds a call's wait for the place.
 	placeWithin = time.Minute
-	// startAction is "seam backup" in the audit trail.
-	startAction = "backup"
 )
 
 // Config is what a Service works with.
@@ -141,7 +139,7 @@ func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest)
 		if c.Backup(to) == nil {
 			return nil, status.Errorf(codes.NotFound, `the cluster has no backup to %s: "seam status" lists them`, req.To)
 		}
-		earlier, err := saveEarlier(c, c.Backup(to))
+		earlier, err := saveEarlier(c)
 		return append(c.DropBackup(to), earlier...), err
 	}))
 }
@@ -173,8 +171,8 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil || !sure || seampb.Provisional(covering) {
 		return nil, status.Error(codes.Unavailable, `a backup needs every range, and some do not answer: see "seam status"`)
 	}
-	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, startAction, req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-		earlier, err := saveEarlier(c, nil)
+	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		earlier, err := saveEarlier(c)
 		if err != nil {
 			return nil, err
 		}

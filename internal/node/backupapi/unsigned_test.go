@@ -9,7 +9,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
-	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -36,7 +35,7 @@ func savedJob(j *seampb.BackupJob) clusterWith {
 	return clusterWith{earlier: wire.Encode(&seampb.BackupJobs{Jobs: []*seampb.BackupJob{j}})}
 }
 
-func TestUnprovenPlaceIsNeitherTakenNorForked(t *testing.T) {
+func TestUnprovenPlaceIsForkedUntilItIsAdopted(t *testing.T) {
 	for name, c := range map[string]struct {
 		cluster clusterWith
 		latest  int64
@@ -49,13 +48,15 @@ func TestUnprovenPlaceIsNeitherTakenNorForked(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := fullRoundBeside(t, c.cluster, c.latest, 10, 12)
-			r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 0)
+			r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 9)
+			r.following = true
+			r.requireEnd(t, classify(r.checkPlace(t.Context())), codes.Unavailable, 9)
 			if err := r.bucket.Create(t.Context(), "adopt-0000000000000000012", func(io.Writer) error { return nil }); err != nil {
 				t.Fatal(err)
 			}
 			r.requireEnd(t, r.checkPlace(t.Context()), codes.OK, 0)
 			writeFull(t, r.bucket, 13, 0)
-			r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 0)
+			r.requireEnd(t, r.checkPlace(t.Context()), codes.Unavailable, 12)
 		})
 	}
 }
@@ -73,7 +74,7 @@ func TestJobOfAnyNameProvesTheManifestThatItNames(t *testing.T) {
 
 func TestStopDoesNotHideACopyOfAnEarlierRelease(t *testing.T) {
 	job := &seampb.BackupJob{To: "/p", Latest: 10, Since: 10, Changes: &seampb.BackupRound{Timestamp: 12}}
-	puts, err := saveEarlier(&system.Copy{Backups: []*seampb.BackupJob{job}}, job)
+	puts, err := saveEarlier(&system.Copy{Backups: []*seampb.BackupJob{job}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,19 +88,4 @@ func TestEarlierReleaseThatWritesDuringAFirstRoundIsACopy(t *testing.T) {
 	r := fullRoundBeside(t, savedJob(&seampb.BackupJob{To: "/p", Latest: 10}), 0, 10, 12)
 	writeFull(t, r.bucket, 20, 1)
 	r.requireEnd(t, r.lookAgain(t.Context()), codes.AlreadyExists, 10)
-}
-
-func TestUnprovenPlaceIsForkedIfAnUnknownCommandWroteThere(t *testing.T) {
-	const known, unknown = string(systemapi.Admin), string(systemapi.Admin) + "1"
-	for key, fork := range map[string]backup.Fork{known: 0, unknown: 10} {
-		command := &seampb.AuditEntry{Action: startAction}
-		r := fullRoundBeside(t, clusterWith{entry: command}, 0, 10)
-		for _, m := range []*backup.Manifest{{Since: 10, Timestamp: 12, System: system.Records{{Key: key, Value: wire.Encode(command)}}}, {Since: 12, Timestamp: 15}} {
-			m.Cluster, m.Spans = "c", []*backup.Span{{Since: m.Since, Timestamp: m.Timestamp}}
-			if err := backup.WriteManifest(t.Context(), r.bucket, m); err != nil {
-				t.Fatal(err)
-			}
-		}
-		r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, fork)
-	}
 }

@@ -39,11 +39,15 @@ func (f Fork) file() string { return fmt.Sprintf("%s%019d", forkPrefix, int64(f)
 // Record is for the copy that finds the place taken.
 func (f Fork) Record(ctx context.Context, b Bucket) error { return writeMark(ctx, b, f.file()) }
 
-// ReadFork returns a place's earliest.
+// ReadFork returns a place's earliest, of those that no later time's adoption has lifted.
 func ReadFork(ctx context.Context, b Bucket) (f Fork, _ error) {
 	files, err := b.List(ctx, forkPrefix)
+	if err != nil || len(files) == 0 {
+		return 0, err
+	}
+	adopted, err := Adopted(ctx, b)
 	for _, file := range files {
-		if at, ok := timeOfMark(file, forkPrefix); ok && file == Fork(at).file() && (f == 0 || Fork(at) < f) {
+		if at, ok := timeOfMark(file, forkPrefix); ok && at >= adopted && file == Fork(at).file() && (f == 0 || Fork(at) < f) {
 			f = Fork(at)
 		}
 	}
