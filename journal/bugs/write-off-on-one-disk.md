@@ -8,6 +8,6 @@
 
 **The fix.** The command carries it. Most voters of every range answer a question before the first step, and each now saves an entry when it is asked.
 
-**The cost.** One more line in the trail, even if the removal is then refused. Each answer waits for a save, for up to 1 s, and `--cancel` asks once more.
+**The cost.** [One more line in the trail](refused-removal-looks-done.md), even if the removal is then refused. Each answer waits for a save, for up to 1 s, and `--cancel` asks once more.
 
 **The test.** `TestNodesThatAreAskedAboutAWriteOffHaveItsEntry`.

@@ -93,7 +93,7 @@ func carriedByCommand(req proto.Message) bool {
 }
 
 // witnessWriteOff is for the question that most voters answer before any node records a write-off, or its end.
-// So the entry outlasts the disk of one that is cut off when it does.
+// So the entry outlasts the disk of one that is cut off when it does. The step may yet be refused, so the entry claims only the question.
 func (s *Server) witnessWriteOff(ctx context.Context, req *seampb.InspectRequest) error {
 	store, flag := req.WriteOff, "--force"
 	if store == 0 {
@@ -103,7 +103,7 @@ func (s *Server) witnessWriteOff(ctx context.Context, req *seampb.InspectRequest
 		return errNotAdmin
 	} else if store != 0 && s.cfg.Audit != nil {
 		audit, subject := s.cfg.Audit(), fmt.Sprint("store ", store)
-		audit.Witness(ctx, ActorIn(ctx), "remove", subject+", asked with "+flag, audit.Occasion(subject, req.WriteOff == 0))
+		audit.Witness(ctx, ActorIn(ctx), "check removal", subject+", whether "+flag+" may go ahead", audit.Occasion(subject, req.WriteOff == 0))
 	}
 	return nil
 }

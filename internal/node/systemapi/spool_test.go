@@ -148,5 +148,8 @@ func TestNodesThatAreAskedAboutAWriteOffHaveItsEntry(t *testing.T) {
 	must(c.Admin(0).Inspect(t.Context(), &seampb.InspectRequest{WriteOff: 7}))
 	must(c.Admin(0).Inspect(t.Context(), &seampb.InspectRequest{CallOff: 7}))
 	lines, _ := readTrail(t, c, 0)
-	expect(t, lines, "remove store 7, asked with --force", "remove store 7, asked with --cancel")
+	expect(t, lines, "check removal store 7, whether --force may go ahead", "check removal store 7, whether --cancel may go ahead")
+	if strings.Contains(lines, "remove") {
+		t.Errorf("nothing was removed, but the trail has:\n%s", lines)
+	}
 }
