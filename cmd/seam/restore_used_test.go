@@ -36,17 +36,15 @@ func TestRestoreIntoAUsedClusterNeedsEveryNode(t *testing.T) {
 	}
 }
 
-func TestRestoreRefusesAClusterThatHasForgottenLaterRequestIDs(t *testing.T) {
-	t.Parallel()
-	backUpAPayment := func() string {
-		_, s := startCluster(t, local.Config{Nodes: 1})
-		dir := t.TempDir()
-		s.ok("add", "a", "5", "--request-id", "x")
-		s.backup(dir)
-		return dir
-	}
-	older := backUpAPayment()
-	_, s := startCluster(t, local.Config{Nodes: 1})
+func backUpAPayment(t *testing.T, settings ...string) string {
+	_, s := startCluster(t, local.Config{Nodes: 1, Settings: settings})
+	dir := t.TempDir()
+	s.ok("add", "a", "5", "--request-id", "x")
+	s.backup(dir)
+	return dir
+}
+
+func forgetARequestID(t *testing.T, s shell) {
 	s.ok("config", "set", "request.keep=1s", "history.keep=1s")
 	eventually(t, "the standby forgot a request ID", func() bool {
 		total, _, code := s.run("add", "smoke", "1", "--request-id", "s")
@@ -54,9 +52,25 @@ func TestRestoreRefusesAClusterThatHasForgottenLaterRequestIDs(t *testing.T) {
 	})
 	s.ok("config", "reset", "request.keep")
 	s.ok("del", "smoke")
+}
+
+func TestRestoreTakesAClusterThatHasForgottenOnlyExpiredRequestIDs(t *testing.T) {
+	t.Parallel()
+	older := backUpAPayment(t, "request.keep=2s", "history.keep=2s") // the standby's 1 s has 2 s of grace
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	forgetARequestID(t, s)
+	s.restore(older)
+	s.prints("5\n", "get", "a")
+}
+
+func TestRestoreRefusesAClusterThatHasForgottenLaterRequestIDs(t *testing.T) {
+	t.Parallel()
+	older := backUpAPayment(t)
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	forgetARequestID(t, s)
 	s.fails(1, "forgotten request IDs", "restore", "--from", older)
 	s.ok("del", "smoke")
-	s.restore(backUpAPayment())
+	s.restore(backUpAPayment(t))
 	s.prints("5\n", "add", "a", "5", "--request-id", "x")
 }
 

@@ -6,7 +6,7 @@
 
 **The cause.** A range ignores the records up to its request threshold, and a restore only raises that.
 
-**The fix.** The check of the files finds the backup's oldest record, or doubt. Once every range is closed, the restore refuses if any has forgotten that time, and reopens them. A range forgets nothing while a restore has it closed.
+**The fix.** The check of the files finds the backup's oldest record, or doubt. Once every range is closed, the restore refuses if any has forgotten that time, and reopens them, [unless those IDs have expired anyway](standby-refuses-expired-ids.md). A range forgets nothing while a restore has it closed.
 
 To lower the threshold would spare the operator a new cluster. But a collection that is under way would still drop the loaded records, and snapshots rely on a threshold that only rises.
 

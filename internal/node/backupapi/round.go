@@ -19,6 +19,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -311,6 +312,9 @@ func (r *round) finish(ctx context.Context) error {
 		return err
 	}
 	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans}
+	if m.RequestKeep, err = r.requestKeep(c); err != nil {
+		return err
+	}
 	if err := r.sign(ctx, c, m); err != nil {
 		return err
 	}
@@ -328,6 +332,16 @@ func (r *round) finish(ctx context.Context) error {
 		return err
 	}
 	return r.confirm(ctx, existed)
+}
+
+// requestKeep is the node's under c, which may be newer than the store's copy.
+func (r *round) requestKeep(c *system.Copy) (int64, error) {
+	st, err := r.cfg.Store()
+	if err != nil {
+		return 0, err
+	}
+	own, err := settings.Parse(st.Settings().Given())
+	return int64(own.Over(c.Settings).RequestKeep), err
 }
 
 // auditTrail is the entries that an owner's manifests of changes have had.

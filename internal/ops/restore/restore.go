@@ -109,6 +109,8 @@ type run struct {
 	announced bool
 	// recalls is the time of the backup's oldest request ID, or doubt about them.
 	recalls int64
+	// lapsed is when the last of those that the cluster has forgotten ceased to be owed. An earlier call cannot rely on its records.
+	lapsed int64
 }
 
 // Run returns with the cluster open or, if the files are a salvage's, serving administrators. It counts what that holds.
@@ -158,7 +160,7 @@ func (p part) bytes() (n int64) {
 }
 
 // divide makes parts enough to keep every node busy.
-func (r run) divide(spans []*backup.Span) (parts []part) {
+func (r *run) divide(spans []*backup.Span) (parts []part) {
 	enough, size := min(part(spans).bytes()/int64(2*max(r.Parallel, 1)), maxPartBytes), int64(0)
 	for i, s := range spans {
 		if size += s.PlainBytes(); i == 0 || size > enough || !bytes.Equal(s.Start, spans[i-1].End) {
@@ -170,7 +172,7 @@ func (r run) divide(spans []*backup.Span) (parts []part) {
 }
 
 // judge refuses a cluster that cannot take the backup. It reopens what an earlier run had closed in vain.
-func (r run) judge(ctx context.Context, ranges []*seampb.RestoreStatus) error {
+func (r *run) judge(ctx context.Context, ranges []*seampb.RestoreStatus) error {
 	open := true
 	for _, s := range ranges {
 		switch {
@@ -191,7 +193,7 @@ func notEmpty(occupied *seampb.RestoreStatus) error {
 	return fmt.Errorf("%w: there are keys or transactions in %v", ErrNotEmpty, occupied.Span())
 }
 
-func (r run) abandon(ctx context.Context, why error) error {
+func (r *run) abandon(ctx context.Context, why error) error {
 	ranges, err := r.Send.Look(ctx, keys.Span{})
 	for _, s := range ranges {
 		if err == nil && s.Phase() == seampb.Restoration_CLOSED {
@@ -219,7 +221,7 @@ func unloaded(spans []*backup.Span, ranges []*seampb.RestoreStatus) (left []*bac
 }
 
 // verify comes first, so that bad files leave the cluster fit for good ones.
-func (r run) verify(ctx context.Context) (*backup.Count, error) {
+func (r *run) verify(ctx context.Context) (*backup.Count, error) {
 	var mu sync.Mutex
 	total, parts := new(backup.Count), r.divide(r.Manifest.Spans)
 	count := r.counter("checking the files", len(parts))
@@ -233,22 +235,22 @@ func (r run) verify(ctx context.Context) (*backup.Count, error) {
 	})
 }
 
-func (r run) requireNodes(ctx context.Context, _ []*backup.Span) error {
+func (r *run) requireNodes(ctx context.Context, _ []*backup.Span) error {
 	if r.Nodes == nil || r.announced {
 		return nil
 	}
 	return r.Nodes.Require(ctx)
 }
 
-func (r run) announce(ctx context.Context, _ []*backup.Span) error {
+func (r *run) announce(ctx context.Context, _ []*backup.Span) error {
 	if r.Nodes == nil || r.announced {
 		return nil
 	}
 	return r.Nodes.Announce(ctx)
 }
 
-// begin clears no range until all are closed and empty, and can hold the backup's request IDs. The first range decides between two backups.
-func (r run) begin(ctx context.Context, _ []*backup.Span) error {
+// begin clears no range until all are closed and empty, and can hold the request IDs that are still owed. The first range decides between two backups.
+func (r *run) begin(ctx context.Context, _ []*backup.Span) error {
 	if err := r.enterAll(ctx, seampb.Restoration_CLOSED); err != nil {
 		return err
 	}
@@ -257,14 +259,20 @@ func (r run) begin(ctx context.Context, _ []*backup.Span) error {
 		return err
 	}
 	for _, s := range ranges { // a closed one forgets no more, and none can take back what it has forgotten
-		if s.Phase() == seampb.Restoration_CLOSED && s.RequestThreshold >= r.recalls {
+		if s.RequestThreshold < r.recalls {
+			continue
+		}
+		keep, age := r.Manifest.RequestKeep, s.Now-s.RequestThreshold
+		if s.Phase() == seampb.Restoration_CLOSED && (keep == 0 || age < keep) {
 			return r.abandon(ctx, ErrForgetful)
+		} else if keep != 0 {
+			r.lapsed = max(r.lapsed, s.RequestThreshold+min(keep, age))
 		}
 	}
 	return r.enterAll(ctx, seampb.Restoration_LOADING)
 }
 
-func (r run) enterAll(ctx context.Context, phase seampb.Restoration_Phase) error {
+func (r *run) enterAll(ctx context.Context, phase seampb.Restoration_Phase) error {
 	err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: r.historyAfter()})
 	if stuck, ok := errors.AsType[stuckError](err); ok && stuck.status.Occupied {
 		return r.abandon(ctx, notEmpty(stuck.status))
@@ -273,7 +281,7 @@ func (r run) enterAll(ctx context.Context, phase seampb.Restoration_Phase) error
 }
 
 // split gives each span a range. It halves the keyspace again and again, so that many leaders share the work.
-func (r run) split(ctx context.Context, _ []*backup.Span) error {
+func (r *run) split(ctx context.Context, _ []*backup.Span) error {
 	spans := r.Manifest.Spans
 	order := make([]int, len(spans)-1)
 	for i := range order {
@@ -291,7 +299,7 @@ func (r run) split(ctx context.Context, _ []*backup.Span) error {
 	return r.Prepare(ctx)
 }
 
-func (r run) load(ctx context.Context, spans []*backup.Span) error {
+func (r *run) load(ctx context.Context, spans []*backup.Span) error {
 	parts := r.divide(spans)
 	count := r.counter("loading", len(parts))
 	return inParallel(ctx, r.Parallel, parts, func(ctx context.Context, p part) error {
@@ -302,13 +310,13 @@ func (r run) load(ctx context.Context, spans []*backup.Span) error {
 		return inParallel(ctx, min(r.Parallel, len(p)), p, func(ctx context.Context, s *backup.Span) error {
 			return r.Send.enter(ctx, s.Bounds(), &seampb.RestoreStep{
 				Phase: seampb.Restoration_LOADED, Backup: r.id, Doubtful: s.Doubtful, Doubt: s.Doubt, Intact: s.Intact,
-				RequestThreshold: s.RequestThreshold, CallThreshold: s.CallThreshold, DatedThreshold: s.DatedThreshold,
+				RequestThreshold: s.RequestThreshold, CallThreshold: max(s.CallThreshold, r.lapsed), DatedThreshold: s.DatedThreshold,
 			})
 		})
 	})
 }
 
-func (r run) finish(ctx context.Context) error {
+func (r *run) finish(ctx context.Context) error {
 	var spans []keys.Span
 	for _, s := range r.Manifest.Spans {
 		spans = append(spans, s.Bounds())
@@ -327,7 +335,7 @@ func (r run) finish(ctx context.Context) error {
 }
 
 // counter begins a step, and returns what adds to its progress.
-func (r run) counter(step string, total int) func(int) {
+func (r *run) counter(step string, total int) func(int) {
 	if r.Progress == nil {
 		return func(int) {}
 	}

@@ -40,8 +40,10 @@ type Manifest struct {
 	// The cluster's settings, policies and audit trail, unless the first range was lost.
 	System []*seampb.SystemRecord `protobuf:"bytes,5,rep,name=system,proto3" json:"system,omitempty"`
 	// The ID under which it was written, and the cluster's authors of the times after since. A salvage and an earlier release have neither.
-	Author        uint32   `protobuf:"fixed32,8,opt,name=author,proto3" json:"author,omitempty"`
-	Authors       *Authors `protobuf:"bytes,9,opt,name=authors,proto3" json:"authors,omitempty"`
+	Author  uint32   `protobuf:"fixed32,8,opt,name=author,proto3" json:"author,omitempty"`
+	Authors *Authors `protobuf:"bytes,9,opt,name=authors,proto3" json:"authors,omitempty"`
+	// The request.keep of the node that wrote it, in nanoseconds. A salvage and an earlier release have 0.
+	RequestKeep   int64 `protobuf:"varint,10,opt,name=request_keep,json=requestKeep,proto3" json:"request_keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,13 @@ func (x *Manifest) GetAuthors() *Authors {
 		return x.Authors
 	}
 	return nil
+}
+
+func (x *Manifest) GetRequestKeep() int64 {
+	if x != nil {
+		return x.RequestKeep
+	}
+	return 0
 }
 
 // Authors is how a cluster knows its own manifests from those of its copies.
@@ -751,7 +760,7 @@ var File_internal_storage_backup_backup_proto protoreflect.FileDescriptor
 
 const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\n" +
-	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xb7\x02\n" +
+	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xda\x02\n" +
 	"\bManifest\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05since\x18\a \x01(\x10R\x05since\x12\x18\n" +
@@ -760,7 +769,9 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\asalvage\x18\x04 \x01(\v2\x17.seam.backup.v1.SalvageR\asalvage\x12-\n" +
 	"\x06system\x18\x05 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x12\x16\n" +
 	"\x06author\x18\b \x01(\aR\x06author\x121\n" +
-	"\aauthors\x18\t \x01(\v2\x17.seam.backup.v1.AuthorsR\aauthorsJ\x04\b\x01\x10\x02\"Y\n" +
+	"\aauthors\x18\t \x01(\v2\x17.seam.backup.v1.AuthorsR\aauthors\x12!\n" +
+	"\frequest_keep\x18\n" +
+	" \x01(\x03R\vrequestKeepJ\x04\b\x01\x10\x02\"Y\n" +
 	"\aAuthors\x120\n" +
 	"\aauthors\x18\x01 \x03(\v2\x16.seam.backup.v1.AuthorR\aauthors\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x10R\tforgotten\"Z\n" +

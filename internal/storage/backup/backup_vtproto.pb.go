@@ -33,6 +33,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Salvage = m.Salvage.CloneVT()
 	r.Author = m.Author
 	r.Authors = m.Authors.CloneVT()
+	r.RequestKeep = m.RequestKeep
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -363,6 +364,9 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 		return false
 	}
 	if !this.Authors.EqualVT(that.Authors) {
+		return false
+	}
+	if this.RequestKeep != that.RequestKeep {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -735,6 +739,11 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestKeep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestKeep))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Authors != nil {
 		size, err := m.Authors.MarshalToSizedBufferVT(dAtA[:i])
@@ -1414,6 +1423,9 @@ func (m *Manifest) SizeVT() (n int) {
 		l = m.Authors.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RequestKeep != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestKeep))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1888,6 +1900,25 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestKeep", wireType)
+			}
+			m.RequestKeep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestKeep |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3377,6 +3408,25 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestKeep", wireType)
+			}
+			m.RequestKeep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestKeep |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,7 +38,7 @@ func (im *Image) Outline() *Manifest {
 	if im.at == 0 {
 		return im.base
 	}
-	outline := &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: im.base.Spans}
+	outline := &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: im.base.Spans, RequestKeep: im.requestKeep()}
 	if outline.System, _, _ = im.System(); len(im.changes) == 0 {
 		return outline
 	}
@@ -63,6 +63,17 @@ func (im *Image) Outline() *Manifest {
 		}
 	}
 	return outline
+}
+
+// requestKeep is how long request IDs were owed at the image's time, or 0 if that is not known.
+func (im *Image) requestKeep() (longest int64) {
+	for _, m := range im.around() {
+		if m.RequestKeep == 0 {
+			return 0
+		}
+		longest = max(longest, m.RequestKeep)
+	}
+	return longest
 }
 
 // Base returns the time of its full backup.
