@@ -2,7 +2,7 @@
 
 **Found by** the independent test of backups, by reading.
 
-**How it showed.** `seam node remove --force` of a running node was refused, and the trail had a `remove` for it.
+**How it would show.** `seam node remove --force` passes its first round of questions and is then refused, as when only the command cannot reach the node. The trail has a `remove` for it. That was not staged. A refusal in the first round leaves no entry.
 
 **The cause.** [The entry that voters save beforehand](write-off-on-one-disk.md) had the action's name, though it records only a question.
 
