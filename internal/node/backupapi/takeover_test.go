@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/node/systemapi"
@@ -70,6 +71,7 @@ func TestFirstBackupGivesWayToALaterOne(t *testing.T) {
 func roundIn(cluster clusterWith, name backup.Name) *round {
 	keyspace := systemapi.New(systemapi.Config{Cluster: cluster, FS: vfs.NewMem(), Store: func() (systemapi.Store, error) { return nil, nil }})
 	s := New(Config{System: keyspace, ClusterID: func() string { return "c" }, Nodes: func() []*seampb.Address { return nil }})
+	s.cfg.Store = func() (systemapi.Store, error) { return defaultStore{}, nil }
 	return &round{Service: s, to: "/p", name: name, epoch: 1, latest: name.Since, bucket: backup.InMemory(), chain: new(chainWatch)}
 }
 
@@ -78,3 +80,7 @@ func roundBesideALaterBackup(t *testing.T, job *seampb.BackupJob, name backup.Na
 	writeFull(t, r.bucket, 30, 0)
 	return r
 }
+
+type defaultStore struct{ systemapi.Store }
+
+func (defaultStore) Settings() *settings.Settings { return new(settings.Default()) }
