@@ -35,3 +35,10 @@ Only a range that already has all its voters without the store is not read. The 
 No check can cover a page that goes bad afterwards, so the folder is still kept until every range has been refilled.
 
 **The test** is `TestOnlyWholeStoreStaysThoughItsPeersHaveNotMetTheirDamage`.
+
+## Two stores went at once
+
+The independent test of the later fixes found this (`two-go-at-once`), with three damaged stores and one link that refused. The second store could not reach the third, and concluded that the first had the last copy and would stay.
+But the first could reach it, so both stopped, and the ranges lost their majority.
+
+A store is now passed over only if each of the others has itself said that it cannot read the range. The cost is that the second waits while the link is down. The test is `TestSilenceDoesNotShowThatAStoreHasTheLastCopy`.

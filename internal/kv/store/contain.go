@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // Trouble in one range's data stays there.
@@ -85,7 +86,7 @@ func (s *Store) failCall(c admission.Call, err error) {
 	} else {
 		s.readFailed(err)
 	}
-	c.Refuse(seampb.Error_UNAVAILABLE, nil, "the store cannot read the data")
+	c.Refuse(seampb.Error_UNAVAILABLE, nil, wire.WhyUnreadable)
 }
 
 func (s *Store) noteDamage(err error) {

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
@@ -21,7 +23,10 @@ const (
 	readingLasts = 10 * time.Minute
 )
 
-var errUnreadable = errors.New("no other voter can read all of it")
+var (
+	errUnreadable = errors.New("no other voter can read all of it")
+	errUnread     = errors.New("no other voter has yet read all of it")
+)
 
 // Readings remembers which stores have lately read which spans, so that one
 // range that fails does not have all the others read again. The zero value is ready.
@@ -65,7 +70,8 @@ func (c *Client) Readable(ctx context.Context, without uint64, spans []keys.Span
 	return err
 }
 
-// HasLastCopy reports whether all of some range's voters besides a store know of damage, and cannot read it.
+// HasLastCopy reports whether all of some range's voters besides a store say that they cannot read it.
+// Silence shows nothing, since that store may get an answer and go.
 func (c *Client) HasLastCopy(ctx context.Context, store uint64, spans []keys.Span, tiling *inquiry.Tiling) bool {
 	_, err := c.findReaders(ctx, store, spans, tiling, func(*seampb.Descriptor, reading) bool { return true })
 	return errors.Is(err, errUnreadable)
@@ -98,21 +104,35 @@ func (c *Client) findReaders(ctx context.Context, without uint64, spans []keys.S
 				continue
 			}
 			slices.SortStableFunc(others, func(a, b uint64) int { return failures[a] - failures[b] }) // one may hang
-			for ; len(others) > 0 && !c.reads(ctx, addrs[others[0]], part); others = others[1:] {
-				failures[others[0]]++
+			why := errUnreadable
+			i := slices.IndexFunc(others, func(store uint64) bool {
+				err := c.readAll(ctx, addrs[store], part)
+				if err != nil {
+					if failures[store]++; !blamesData(err) {
+						why = errUnread
+					}
+				}
+				return err == nil
+			})
+			if i < 0 {
+				return done, fmt.Errorf("range %d: %w", d.Id, why)
 			}
-			if len(others) == 0 {
-				return done, fmt.Errorf("range %d: %w", d.Id, errUnreadable)
-			}
-			done = append(done, by(others[0]))
+			done = append(done, by(others[i]))
 		}
 	}
 	return done, nil
 }
 
-func (c *Client) reads(ctx context.Context, addr string, span keys.Span) bool {
+func (c *Client) readAll(ctx context.Context, addr string, span keys.Span) error {
 	limited, cancel := context.WithTimeout(ctx, digestWithin)
 	defer cancel()
 	resp, err := c.Read(limited, addr, &seampb.Read{Key: span.Start, End: span.End, Mode: seampb.Read_RECENT, Shape: seampb.Read_DIGEST, Thorough: true})
-	return err == nil && (len(resp.Resume) == 0 || c.reads(ctx, addr, keys.Span{Start: resp.Resume, End: span.End})) // it may have split
+	if err != nil || len(resp.Resume) == 0 {
+		return err
+	}
+	return c.readAll(ctx, addr, keys.Span{Start: resp.Resume, End: span.End}) // the range has split
+}
+
+func blamesData(err error) bool {
+	return strings.HasSuffix(err.Error(), wire.WhyUnreadable) || strings.HasSuffix(err.Error(), wire.WhyPaused)
 }
