@@ -27,6 +27,7 @@ const (
 var (
 	errUnconfirmed = errors.New("its ranges have yet to confirm that the node has caught up")
 	errOutnumbered = errors.New("the node has restarted, and reaches neither most nodes nor some of its ranges")
+	errComparing   = errors.New("the node is comparing the data of an earlier release with its peers'")
 	errDamaged     = errors.New("the node's store is damaged, and is about to be replaced")
 )
 
@@ -37,6 +38,8 @@ func (n *Node) behind() error {
 		return errUnconfirmed
 	} else if in.store.Damaged() {
 		return errDamaged
+	} else if in.comparing() {
+		return errComparing
 	} else if why := in.lag.Load(); why != nil {
 		return *why
 	}

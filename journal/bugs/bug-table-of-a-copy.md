@@ -2,7 +2,7 @@
 
 This bug is open.
 
-What is left (`table-of-a-copy`) concerns [the tables of earlier releases](#the-tables-of-earlier-releases).
+What is left (`table-of-a-copy`) is [a swap before the upgrade that changes no current value](#what-is-left).
 
 **Who found it.** It was left by [the fix of stale sectors](f07-stale-sectors.md), and is shown on one engine.
 
@@ -30,9 +30,27 @@ before any compaction can run, and a salvage takes a table with another salt as 
 
 **A table that was swapped before that first start cannot be found by its store.** Take a folder whose table holds a balance of 100, and give it the copy's table, which holds 999. Take another whose own history wrote 999.
 An earlier release kept only a table's name, size, bounds and sequence numbers outside it, and those are alike. Once the logs have been truncated, the two folders can be the same in every byte, and the second must open.
-Only the other replicas can tell, as a consistency check does. `TestTableThatWasSwappedBeforeTheUpgradeIsFound` is expected to fail.
+Only the other replicas can tell, so for a cluster's only node no fix is possible.
 
 The notes are also compared whenever such a file is opened, which covers a swap under a running node (`TestTableThatIsSwappedUnderARunningEngineDoesNotOpen`).
 What ef3e152a writes after a node is taken back to it has long names. The log's last frame shows that it ran, and every table is then noted (`TestTableThatACopyWroteAfterARollbackIsFound`). Each costs one more read of a footer.
 
-[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) pointed out that a node with peers could compare all its replicas before it first serves. That has not been built.
+## A swap before the upgrade
+
+[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) pointed out that a node with peers could compare its replicas before it serves. It now does.
+
+A store that an earlier release was the last to run writes the file `UNCOMPARED`. Each of its replicas then votes, but answers no read and takes no write until another voter has given the same digest of its values at a recent time.
+That is a plain read, so the peer may still run ef3e152a. If none agrees, the range is asked for a verdict, and the wrong replica is rebuilt. Locks may be released meanwhile, or no recent time could be read.
+A node's certificate may now ask for that verdict, as an admin's could.
+
+**The cost.** At its first start after an earlier release, a node and its peers read all its data once. It takes no leaders and is not ready until then, or until it has got no further for 20 s. With 100 small ranges that took under 2 s,
+and no write of a rolling upgrade failed. It was not measured with much data. If all nodes are upgraded at once, each range waits for its comparison. So does a replica with a lock that cannot be released, or with no live peer.
+
+**The test** is `TestValueThatWasSwappedBeforeTheUpgradeIsNeverServed`. It changes a value in a folder of ef3e152a under good checksums, which is all that such a table does. It replaces the expected failure on one engine, which no engine could pass.
+
+## What is left
+
+The digest covers only current values. If each key that differs has since been overwritten, a read of the past can still get the copy's value until the next consistency check. So can a repeat of a request ID, or the recovery of a transaction that was open at the upgrade.
+`TestOldVersionThatWasSwappedBeforeTheUpgradeIsNeverServed` is expected to fail.
+
+The range's own check covers all that, but a leader that runs ef3e152a cannot be asked for one. Waiting for it would stop each range as its leader moves to an upgraded node, until its turn came to be read. That was not built.

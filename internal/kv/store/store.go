@@ -89,6 +89,8 @@ type Store struct {
 	visitors atomic.Int64
 
 	installed, subsumed, collected atomic.Uint64
+	// inherits is set if the store opened with replicas to compare (inherit.go).
+	inherits bool
 }
 
 // Open opens the store in a folder. An empty folder becomes a new store with a
@@ -203,6 +205,9 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	if err := s.checkHalves(identity.Store); err != nil {
 		return err
 	}
+	if err := s.noteInheritance(cfg); err != nil {
+		return err
+	}
 	if err := s.env.Log.Adopt(); err != nil {
 		return err
 	}
@@ -260,6 +265,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 				return fmt.Errorf("%w: range %d overlaps another", ErrUndecodable, r.RangeID())
 			}
 			s.index.assign(nil, holding{Span: v.Span, Value: r})
+			s.withholdInherited(v.RangeState.Range)
 		}
 		w := s.workerOf(r.RangeID())
 		w.inbox.posts = append(w.inbox.posts, r.Raft().Start)

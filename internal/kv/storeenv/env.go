@@ -46,7 +46,8 @@ type Env struct {
 	Counters  Counters
 	System    System
 	// Used is set once a replica that was never restored has held data. Until then the cluster may be waiting for a restore.
-	Used atomic.Bool
+	Used      atomic.Bool
+	Inherited Inherited
 
 	settings atomic.Pointer[settings.Settings]
 	space    atomic.Int32

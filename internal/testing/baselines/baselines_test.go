@@ -63,10 +63,14 @@ const forever = 50 * 365 * 24 * time.Hour
 
 // start runs three nodes on the folders in dir, at new addresses and as after a reboot.
 func start(t *testing.T, fs vfs.FS, dir string, requestKeep time.Duration) *testcluster.Cluster {
+	return startChecking(t, fs, dir, requestKeep, time.Second)
+}
+
+func startChecking(t *testing.T, fs vfs.FS, dir string, requestKeep, checkEvery time.Duration) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Config{NoInit: true, Prepare: func(i int, cfg *node.Config) {
 		cfg.FS, cfg.Dir = fs, path.Join(dir, fmt.Sprint("node", i))
 		cfg.Settings.HistoryKeep, cfg.Settings.RequestKeep, cfg.Settings.RangeMergeAfter = forever, requestKeep, forever
-		cfg.Settings.RangeCheckEvery = time.Second
+		cfg.Settings.RangeCheckEvery = checkEvery
 	}})
 }
 

@@ -73,7 +73,7 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 	if read.Fix != nil && !sealed(v, read) || v.RangeState.GetDisputed() && !answersInDispute(read) {
 		return Reading{}, true, nil
 	}
-	if v.RangeState.WhyClosed(c.Request) != "" {
+	if v.RangeState.WhyClosed(c.Request) != "" || r.withholds(v, c.Request) {
 		return Reading{}, true, nil
 	}
 	if code, why := r.check(v, read, now); why != "" {

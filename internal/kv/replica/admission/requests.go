@@ -8,9 +8,11 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 const (
@@ -102,11 +104,13 @@ func (q *Queue) Handle(c Call) {
 	case q.raft.Halted() != "":
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+q.raft.Halted())
 	case q.raft.Paused() && followerRead:
-		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica's data is damaged")
+		q.refuse(c, seampb.Error_UNAVAILABLE, wire.WhyPaused)
 	case v.Unrecorded && (followerRead || len(q.raft.WaitingFor()) > 0):
 		q.refuse(c, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.WhyWaiting(), "this replica restarted, and is waiting for its peers"))
 	case q.disputes(request):
 		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
+	case (followerRead || q.raft.Leads()) && q.withholds(v, request):
+		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica is from an earlier release, and has yet to match a peer's")
 	case followerRead && closed != "" && !q.raft.Serving(): // it may only be behind
 		q.refuse(c, seampb.Error_UNAVAILABLE, closed)
 	case closed != "" && q.raft.Serving() && (followerRead || q.raft.HasQuorum()):
@@ -268,6 +272,17 @@ func answersInDispute(read *seampb.Read) bool {
 func (q *Queue) disputes(request *seampb.Request) bool {
 	return q.machine.State.GetDisputed() &&
 		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil)
+}
+
+// withholds reports whether a request must wait until the replica has been compared with a peer.
+// A lock or a restore keeps that from being done, so they may be finished.
+func (r *Reader) withholds(v *lifecycle.View, request *seampb.Request) bool {
+	if !r.env.Inherited.Overlaps(v.Span) {
+		return false
+	} else if w := request.Write; w != nil {
+		return w.Kind() != seampb.LoadWrite && !rangestate.Finishes(w.Step)
+	}
+	return request.Read != nil && !answersInDispute(request.Read)
 }
 
 const whyDisputed = "its replicas hold different data, and nothing shows which is right"
