@@ -21,12 +21,18 @@ A disputed range keeps its log for every replica while the logs have room. So a 
 
 **The tests** are `TestWrongReplicaThatReturnsDuringARebootIsRefilled` and `TestPartyThatWasAwayCanBeKeptAfterAReboot`.
 
+## A party that was behind before its dispute
+
+A replica that refuses a snapshot becomes a party if the other two are copies of each other. It is behind the log from the start, so after a reboot of another node `seam range keep` could not commit.
+To refill it first is not safe: the log would still give it its own opinion, and an operator who chose it by its saved file would keep the leader's data.
+
+A leader that cannot commit now logs the operator's word all the same. If the range needs a party that this rules out, that party saves its data and is then refilled, which lets the entry commit.
+So nothing is overwritten that the operator has not ruled out. The cost is a second snapshot, once the verdict applies. The test is `TestDisputeWithAnObjectorEndsAfterAReboot`, which was an expected failure.
+
 ## What is left
 
 A replica that refuses a snapshot while another node reboots still stops its range, since its objection stands until a verdict, and none can commit without it.
 Letting the objection give way was built, and [was taken out](bug-objector-overwritten.md), since a wrong leader could then overwrite a right replica.
 `TestWrongReplicaThatObjectsDuringARebootIsRefilled` and `TestWrongLeaderThatIsContradictedDuringARebootIsFoundOut` are expected to fail.
 
-A replica that refuses a snapshot becomes a party if the other two are copies of each other. It is behind the log from the start, so a reboot of another node before `seam range keep` stops the range until a salvage.
-To refill it first is not safe as it is: the log would still give it its own opinion, and an operator who chose it by its saved file would keep the leader's data.
-A fix must let a leader that cannot commit take the operator's word. That has not been built. `TestDisputeWithAnObjectorEndsAfterAReboot` is expected to fail.
+Nor can a replica be kept while its own reboot is unrecorded. If it alone is right, and the range also needs a party that is behind the log, that takes a salvage.
