@@ -42,3 +42,8 @@ The independent test of the later fixes found this (`two-go-at-once`), with thre
 But the first could reach it, so both stopped, and the ranges lost their majority.
 
 A store is now passed over only if each of the others has itself said that it cannot read the range. The cost is that the second waits while the link is down. The test is `TestSilenceDoesNotShowThatAStoreHasTheLastCopy`.
+
+## A damaged store waited for a restore
+
+The same test found that the reading had brought this in (`damaged-during-restore`). Ranges that were closed for a restore refused it, so one damaged store stayed, and the restore could wait for that node in turn.
+A closed range now answers that read, for a node or an admin. It costs nothing. The test is `TestRangeThatIsClosedForARestoreShowsThatItCanBeRead`.

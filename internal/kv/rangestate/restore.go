@@ -52,6 +52,8 @@ func (s State) WhyClosed(r *seampb.Request) string {
 		return "it is not being loaded from this backup"
 	case load, !s.Restoring(), r.RangeOp != nil, r.Read.GetShape() == seampb.Read_BOUNDS && r.Read.Fix == nil:
 		return ""
+	case r.Admin && r.Read.GetThorough() && r.Read.Shape == seampb.Read_DIGEST: // a damaged store waits for it
+		return ""
 	case s.Phase() != seampb.Restoration_REVIEW:
 		return `the cluster is closed until "seam restore" has finished`
 	case r.Admin, Finishes(r.Write.GetStep()):
