@@ -13,7 +13,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/placement"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
-	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // Trouble in one range's data stays there.
@@ -86,7 +85,7 @@ func (s *Store) failCall(c admission.Call, err error) {
 	} else {
 		s.readFailed(err)
 	}
-	c.Refuse(seampb.Error_UNAVAILABLE, nil, wire.WhyUnreadable)
+	c.Refuse(seampb.Error_UNAVAILABLE, nil, seampb.WhyUnreadable)
 }
 
 func (s *Store) noteDamage(err error) {

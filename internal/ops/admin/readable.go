@@ -12,7 +12,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
@@ -134,5 +133,5 @@ func (c *Client) readAll(ctx context.Context, addr string, span keys.Span) error
 }
 
 func blamesData(err error) bool {
-	return strings.HasSuffix(err.Error(), wire.WhyUnreadable) || strings.HasSuffix(err.Error(), wire.WhyPaused)
+	return strings.HasSuffix(err.Error(), seampb.WhyUnreadable) || strings.HasSuffix(err.Error(), seampb.WhyPaused)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
@@ -43,7 +42,7 @@ func (n *refusing) Stream(stream seampb.KV_StreamServer) error {
 func TestSilenceDoesNotShowThatAStoreHasTheLastCopy(t *testing.T) {
 	tiling := inquiry.NewTiling()
 	tiling.Take(&seampb.Response{Replica: &seampb.ReplicaInfo{Route: &seampb.Route{Range: &seampb.Descriptor{Id: 1, Generation: 1, Members: []*seampb.Member{{Store: 1}, {Store: 2}}}}}})
-	for why, want := range map[string]bool{"": false, "it has no leader": false, wire.WhyUnreadable: true, "range 1: " + wire.WhyPaused: true} {
+	for why, want := range map[string]bool{"": false, "it has no leader": false, seampb.WhyUnreadable: true, "range 1: " + seampb.WhyPaused: true} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)

@@ -12,7 +12,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
-	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 const (
@@ -104,7 +103,7 @@ func (q *Queue) Handle(c Call) {
 	case q.raft.Halted() != "":
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+q.raft.Halted())
 	case q.raft.Paused() && followerRead:
-		q.refuse(c, seampb.Error_UNAVAILABLE, wire.WhyPaused)
+		q.refuse(c, seampb.Error_UNAVAILABLE, seampb.WhyPaused)
 	case v.Unrecorded && (followerRead || len(q.raft.WaitingFor()) > 0):
 		q.refuse(c, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.WhyWaiting(), "this replica restarted, and is waiting for its peers"))
 	case q.disputes(request):

@@ -1,4 +1,4 @@
-package wire
+package seampb
 
 // A read is refused in these words if the replica's data is to blame. Other nodes go by them.
 const (
