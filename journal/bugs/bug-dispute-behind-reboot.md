@@ -26,8 +26,9 @@ A disputed range keeps its log for every replica while the logs have room. So a 
 A replica that refuses a snapshot becomes a party if the other two are copies of each other. It is behind the log from the start, so after a reboot of another node `seam range keep` could not commit.
 To refill it first is not safe: the log would still give it its own opinion, and an operator who chose it by its saved file would keep the leader's data.
 
-A leader that cannot commit now logs the operator's word all the same. If the range needs a party that this rules out, that party saves its data and is then refilled, which lets the entry commit.
-So nothing is overwritten that the operator has not ruled out. The cost is a second snapshot, once the verdict applies. The test is `TestDisputeWithAnObjectorEndsAfterAReboot`, which was an expected failure.
+A fix was built (c5107270). A leader that could not commit logged the operator's word all the same, and refilled the party that it ruled out, which let the entry commit. That passed in the simulator.
+A second reader took it out. A logged word can still be lost with its leader. The refilled party would then count as a party again, and an operator who next chose it would keep another's data, as in [the objector's case](bug-objector-overwritten.md).
+That was reasoned, and not reproduced. `TestDisputeWithAnObjectorEndsAfterAReboot` is expected to fail.
 
 ## What is left
 

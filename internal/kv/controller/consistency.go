@@ -300,7 +300,6 @@ func (ctl *Controller) askPartiesForCopies() {
 // Keep sets about ending a dispute in favor of a voter, or says why it will not. That may be left as the only
 // replica that can lead or refill the others, so it must be well and have the whole log.
 func (ctl *Controller) Keep(m *seampb.Member) (whyNot string) {
-	onlyChecking := ctl.check != nil && ctl.check.index == ctl.changeIndex // which may be unable to commit before this does
 	switch {
 	case m.Leaving:
 		return "that replica is on its way out of the range"
@@ -308,7 +307,7 @@ func (ctl *Controller) Keep(m *seampb.Member) (whyNot string) {
 		return "that replica does not answer, or lacks writes that the range has acknowledged"
 	case slices.ContainsFunc(ctl.state().Keep(m.Replica).Diverged, ctl.awayWithoutACopy):
 		return `a voter is away, and may have kept no copy of its data: bring it back, or else "seam node remove --force" it`
-	case (!ctl.changing() || onlyChecking) && ctl.propose(ctl.state().Keep(m.Replica)):
+	case !ctl.changing() && ctl.propose(ctl.state().Keep(m.Replica)):
 		ctl.logger().Warn("an operator has ended the dispute", "kept", m.Store)
 		ctl.check, ctl.checkingSince, ctl.keptBy, ctl.meter.checkAt = nil, 0, nil, ctl.clock.Now()
 	}

@@ -118,17 +118,12 @@ func (o forRaft) FreezeCommitted(f *wire.Freeze) {
 }
 
 // MaySendSnapshot heeds a verdict as soon as it is logged. The digests have shown it by then, and it
-// may be long before this replica can commit or apply it. Indeed the end of a dispute
-// may be unable to commit until the party that it rules out has been refilled.
+// may be long before this replica can commit or apply it.
 func (o forRaft) MaySendSnapshot(replica uint64) bool {
-	ruledOut := false
 	for c := range o.r.raft.LoggedChanges() {
 		if rangestate.ForbidsReplacing(c, o.r.ID(), replica) || slices.Contains(c.Diverged, replica) && !o.r.leading.HasKept(replica) {
 			return false
 		}
-		ruledOut = ruledOut || slices.Contains(c.Diverged, replica)
 	}
-	s := o.r.machine.State
-	pressing := ruledOut && s.Disputed && o.r.raft.Needs(s.Range.Replica(replica).Store)
-	return o.r.splitSettled() && (pressing || o.r.leading.MayOverwrite(replica))
+	return o.r.splitSettled() && o.r.leading.MayOverwrite(replica)
 }

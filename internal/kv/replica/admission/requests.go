@@ -122,8 +122,6 @@ func (q *Queue) Handle(c Call) {
 		q.redirect(c)
 	case request.RangeOp != nil && request.RangeOp.Kind == seampb.RangeOp_DESCRIBE && q.raft.Serving():
 		q.describe(c)
-	case request.RangeOp.GetKind() == seampb.RangeOp_KEEP && q.machine.State.Disputed && q.raft.HasQuorum():
-		q.handleRangeOp(c) // a new leader may be unable to commit anything until it has that word
 	case !q.raft.Serving() || !q.raft.HasQuorum():
 		q.park(c, cmp.Or(q.raft.WhyWaiting(), "no majority is reachable"))
 	case q.machine.State.HasDiverged(q.raft.ID()):
