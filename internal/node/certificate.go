@@ -42,6 +42,15 @@ func (n *Node) watchCertificate() {
 	}
 }
 
+func (n *Node) latestTime() (_ time.Time, known bool) {
+	in := n.instance.Load()
+	if in == nil {
+		return time.Time{}, false
+	}
+	latest, sure := in.store.LatestWallTime()
+	return time.Unix(0, latest), sure
+}
+
 // strangers reports on certificates, and on those who show none.
 func (s scrape) strangers(n *Node) {
 	var (

@@ -60,8 +60,8 @@ type reading struct {
 	// The store is sure of it until then, unless its wall clock jumps ahead of wallLead.
 	sureUntil time.Duration
 	wallLead  int64
-	// walls is the wall clocks' vote, which is now unless ranges were left in the future.
-	walls int64
+	// walls is the wall clocks' vote, which is now unless ranges were left in the future. latest is as in a tally.
+	walls, latest int64
 	// The true time may be later by dispute, if clocks disagree and none can be outvoted,
 	// and by delay, if the words were long on their way.
 	dispute, delay int64
@@ -146,7 +146,7 @@ func (c *clock) vote(store uint64, peers []*peer) bool {
 		known, reach, heardAt, askedAt = max(known, w.now), max(reach, w.reach()), max(heardAt, w.heardAt), min(askedAt, w.askedAt)
 	}
 	t := count(words, known)
-	r := &reading{at: own.heardAt, now: t.walls, walls: t.walls, sureUntil: heardAt + wordLasts, wallLead: c.wallLead, alone: len(words) == 1, vouched: t.vouched}
+	r := &reading{at: own.heardAt, now: t.walls, walls: t.walls, latest: t.latest, sureUntil: heardAt + wordLasts, wallLead: c.wallLead, alone: len(words) == 1, vouched: t.vouched}
 	if askedAt < c.wokeAt { // a word from before that is of any age
 		r.sureUntil = 0
 	}
@@ -209,6 +209,12 @@ func (t *Table) Time() (now int64, sure bool) {
 func (t *Table) WallTime() (walls int64, sure bool) {
 	r, _, sure := t.clock.readSurely()
 	return r.walls, sure && r.dispute <= Margin // or one clock that is behind could decide
+}
+
+// LatestWallTime is no earlier than the true time of the last vote, if only one clock is wrong. It needs no clock to be outvoted.
+func (t *Table) LatestWallTime() (latest int64, sure bool) {
+	r, _, sure := t.clock.readSurely()
+	return r.latest, sure
 }
 
 // RecentTime is Time for judging what is recent, which a clock that runs far too slowly cannot do.

@@ -116,6 +116,9 @@ func TestEarlierOfTwoNewClocksIsTaken(t *testing.T) {
 func TestWallTimeIsUnsureWhileNoClockIsOutvoted(t *testing.T) {
 	for _, w := range []*world{newWorld(0, -month), newWorld(0, -month, 0)} {
 		for _, s := range w.stores {
+			if latest, sure := s.LatestWallTime(); !sure || (time.Duration(latest)-noon-w.now).Abs() > time.Second {
+				t.Errorf("store %d of %d bounds the time by %d, and is sure: %v", s.self, len(w.stores), latest, sure)
+			}
 			walls, sure := s.WallTime()
 			if off := time.Duration(walls) - noon - w.now; sure != (len(w.stores) == 3) || sure && off.Abs() > time.Second {
 				t.Errorf("store %d of %d is off by %v, and is sure: %v", s.self, len(w.stores), off, sure)

@@ -33,6 +33,9 @@ func (s *Store) Time() (now int64, sure bool) { return s.env.Peers.Time() }
 // WallTime is that of peers.Table.
 func (s *Store) WallTime() (walls int64, sure bool) { return s.env.Peers.WallTime() }
 
+// LatestWallTime is that of peers.Table.
+func (s *Store) LatestWallTime() (latest int64, sure bool) { return s.env.Peers.LatestWallTime() }
+
 // HighWater returns a timestamp that is no earlier than any write that the store has logged. It is sure
 // of that once its ranges have recorded its incarnation, since its disk may be an old copy (R19). Nor does it
 // vouch while its directory may hide a range's new voters, since a covering read would not know to ask them.

@@ -22,6 +22,8 @@ type Grant struct {
 	Name string
 	// Prefixes, if there are any, are those of the only keys that it may use.
 	Prefixes [][]byte
+
+	doubt *doubt // see Admit
 }
 
 // GrantOf reads the certificate that a server verified. Its role is "" if there was none.

@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/net/certs"
@@ -17,6 +19,11 @@ import (
 func guard(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if err := permit(ctx, req); err != nil {
 		return nil, err
+	}
+	if g := certs.GrantIn(ctx); g.InDoubt() && allows(&certs.Grant{Role: certs.Reader}, req) != nil { // it may write
+		if err := g.AwaitJudgment(ctx); err != nil {
+			return nil, status.Errorf(codes.Unavailable, "seam: %v", err)
+		}
 	}
 	return handler(ctx, req)
 }

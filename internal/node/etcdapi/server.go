@@ -55,6 +55,9 @@ func Register(s *rpc.Server, c *client.Client, node Node) *Watches {
 		if !certs.GrantIn(ctx).Unlimited() {
 			return nil // its calls must pass the guard
 		}
+		if certs.GrantIn(ctx).InDoubt() {
+			return nil // its writes must wait there
+		}
 		return inline{kv, c.NewBatch()}
 	})
 	pb.RegisterMaintenanceServer(s, &maintenanceServer{c: c, node: node})

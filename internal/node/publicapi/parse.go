@@ -21,7 +21,14 @@ type parser struct {
 }
 
 func forReading(ctx context.Context) *parser { return &parser{grant: certs.GrantIn(ctx)} }
-func forWriting(ctx context.Context) *parser { return &parser{grant: certs.GrantIn(ctx), writes: true} }
+
+func forWriting(ctx context.Context) *parser {
+	p := &parser{grant: certs.GrantIn(ctx), writes: true}
+	if err := p.grant.AwaitJudgment(ctx); err != nil {
+		p.err = fail(apipb.Error_UNAVAILABLE, "%v", err)
+	}
+	return p
+}
 
 func (p *parser) refuse(format string, args ...any) { p.err = cmp.Or(p.err, invalid(format, args...)) }
 

@@ -75,6 +75,7 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 	if s.cfg.Certs == nil {
 		grant = certs.Grant{Role: certs.Admin, Name: "anyone"}
 	} else {
+		grant = s.cfg.Certs.Admit(state, s.cfg.LatestTime)
 		context.AfterFunc(ctx, s.cfg.Certs.Watch(state, drop))
 	}
 	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, from.String())

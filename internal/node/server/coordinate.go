@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/room"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
 // While it is coordinated, a transaction takes about txnBytes, and txnWeight times what its request does.
@@ -22,6 +23,8 @@ func (st *stream) coordinate(req *seampb.Request) {
 	why := st.s.whyNotCoordinate()
 	if ending {
 		why = "the node is stopping"
+	} else if why == "" && st.grant.InDoubt() {
+		why = certs.ErrInDoubt.Error()
 	}
 	switch {
 	case st.s.ended.Load():

@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/room"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
 const (
@@ -130,6 +131,8 @@ func (in *intake) sort() {
 		case len(req.Write.GetRequestId()) > 0 && req.Write.Born == 0 && req.Write.Kind() == seampb.MutationWrite:
 			// Nothing would show that it was on its way while its ID's record expired.
 			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_INVALID_ARGUMENT, "a write with a request ID needs the time of its birth")
+		case req.Write != nil && st.grant.InDoubt(): // to wait would hold up the stream's reads
+			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_UNAVAILABLE, certs.ErrInDoubt.Error())
 		case req.Txn != nil, req.Reminder != nil:
 			st.coordinate(req.Request)
 		case req.Write != nil:

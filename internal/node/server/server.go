@@ -64,6 +64,8 @@ type Config struct {
 	// Memory has the shares for requests and for clients. A connection with the
 	// certificate of a node or an admin is never turned away.
 	Memory memory.Plan
+	// LatestTime is the latest that the true time may be, for judging certificates.
+	LatestTime func() (_ time.Time, known bool)
 	// Certs is nil on an insecure node, where everyone is an admin.
 	Certs  *certs.Source
 	Logger *slog.Logger
