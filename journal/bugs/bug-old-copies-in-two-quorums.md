@@ -10,4 +10,4 @@
 
 **The cost.** `two-restores-in-power-cuts` is open again.
 
-**The test.** None was added, since the stamps that it would need are gone. The finder's script was run again on real processes.
+**The test** is `TestBackupsInDifferentQuorumsAreOutdated`, which fails at the commit that was reverted. The finder's script was run again on real processes.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
@@ -86,5 +87,26 @@ func TestPeerThatIsKeptOutIsStillHeardToKnowOfOldDisks(t *testing.T) {
 		if got := s.View(time.Time{}).Outdated; (got == nil) != gone {
 			t.Errorf("with the witness gone (%v), %v are outdated", gone, got)
 		}
+	}
+}
+
+// Two ranges have different leaders, and each took one backup for sound. Their other voters are only unrefuted, and may be as old.
+func TestBackupsInDifferentQuorumsAreOutdated(t *testing.T) {
+	s, backups := started(8, 8), []uint64{1, 2}
+	for _, store := range backups {
+		id, original := identityOf("c"), started(store, store)
+		self := Self{Store: 10 + store, Incarnation: 10 + store, Boot: 1}
+		leader := NewProtocol(self, &Saved{id, &Records{Cluster: "c"}}, time.Minute, time.Unix(int64(store), 0))
+		leader.Enter(leader.Prepare(id, 0))
+		leader.agreed = version.Strict
+
+		restored := rebooted(original, 99)
+		leader.Hear(restored.record(store))
+		leader.Trust(store, restored.self.Incarnation, store, quorum.Shared)
+		further := &Facts{Version: 1, Incarnation: store, Usage: &Usage{Syncs: 100}}
+		s.Hear(leader.record(store), &Record{Store: store, Tenure: original.tenure, Facts: further})
+	}
+	if got := s.View(time.Time{}).Outdated; !slices.Equal(got, backups) {
+		t.Errorf("%v are outdated, want %v", got, backups)
 	}
 }
