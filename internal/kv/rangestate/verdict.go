@@ -209,6 +209,11 @@ func independent(a, b *wire.Digest) bool {
 	return !slices.ContainsFunc(a.Sources, func(store uint64) bool { return slices.Contains(b.Sources, store) })
 }
 
+// Opposes reports whether a pair from Opposed is of two stores, in either order.
+func Opposes(pair []*wire.Party, a, b uint64) bool {
+	return len(pair) == 2 && (pair[0].Store == a && pair[1].Store == b || pair[0].Store == b && pair[1].Store == a)
+}
+
 // ForbidsReplacing reports whether a change is a verdict after which MayReplace would refuse.
 func ForbidsReplacing(c *wire.Change, source, target uint64) bool {
 	return !State{&wire.RangeState{Diverged: c.Diverged, Parties: c.Parties}}.MayReplace(source, target)
