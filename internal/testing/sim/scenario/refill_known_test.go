@@ -20,3 +20,13 @@ func TestWrongLeaderThatRefillsBothFollowersIsFoundOut(t *testing.T) {
 		t.Errorf("a read gives %s%s", got, s.Status())
 	}
 }
+
+func TestWrongLeaderAnswersNothingBetweenAnObjectionAndTheVerdict(t *testing.T) {
+	if knownbug.Shows(t, "wrong-replica-refills-others") { // every time
+		return
+	}
+	s := startWithAnObjection(t, "kill")
+	if got := do(t, s, "start C", "get a"); got != "a=1\n" && !strings.Contains(got, "UNAVAILABLE") {
+		t.Errorf("a read gives %s%s", got, s.Status())
+	}
+}
