@@ -45,6 +45,15 @@ The cost is that a leader reads the key and the record of a single write twice, 
 
 Such a leader's answers about its wrong keys are still wrong until a check finds it: a condition that holds only on its data is acknowledged, and lost.
 
+## A range served between an objection and the verdict
+
+The independent test of the Raft fixes saw a wrong leader answer after a replica had refused its snapshot. Only a verdict stopped the range, and that waits for the third replica's digest.
+Now a range refuses reads and writes from the entry that notes an objection (`TestWrongLeaderAnswersNothingBetweenAnObjectionAndTheVerdict`).
+The cost is that it also stops for that check, of up to 10 s, when the objector is the wrong one. This was shown in the simulator only.
+
+The leader still answers reads until that entry is applied. That is part of `wrong-replica-refills-others`, and `TestWrongLeaderAnswersNothingUntilAnObjectionCommits` is expected to fail.
+It could be fixed by putting the leader's memory of the objection in the view that reads go by. That has not been tried.
+
 ## Still open
 
 **`wrong-replica-refills-others`.** The [argument that no rule covers it](bug-copied-before-a-check.md#no-rule-covers-every-case) was read again, and holds. If the only replica that has a write computes it wrongly, its store is in the very state that another write

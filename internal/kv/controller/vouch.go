@@ -151,7 +151,7 @@ func (ctl *Controller) TakeObjection(store uint64) {
 	ctl.env.Counters.Disagreements.Add(1)
 	ctl.logger().Error("replicas hold different data, so one has refused a snapshot", "store", store)
 	if ctl.objector = store; !ctl.sawDifference() {
-		ctl.differing, ctl.check = rangestate.Opposed(own, other), nil
+		ctl.differing, ctl.check = rangestate.Objection(own, other), nil
 	}
 	ctl.ReconcileIn(0)
 }

@@ -27,6 +27,11 @@ func (s State) HasDiverged(replica uint64) bool { return slices.Contains(s.GetDi
 // Doubts reports whether a replica's data is wrong, or may be.
 func (s State) Doubts(replica uint64) bool { return s.GetDisputed() || s.HasDiverged(replica) }
 
+// Contested reports whether the range is disputed, or an objection awaits its verdict. It serves nothing meanwhile.
+func (s State) Contested() bool {
+	return s.GetDisputed() || len(s.GetDiffering()) == 2 && s.Differing[1].Opinion == objecting
+}
+
 // UnderVerdict reports whether the log doubts any replica.
 func (s State) UnderVerdict() bool { return s.Disputed || len(s.Diverged) > 0 }
 
@@ -209,9 +214,19 @@ func independent(a, b *wire.Digest) bool {
 	return !slices.ContainsFunc(a.Sources, func(store uint64) bool { return slices.Contains(b.Sources, store) })
 }
 
-// Opposes reports whether a pair from Opposed is of two stores, in either order.
-func Opposes(pair []*wire.Party, a, b uint64) bool {
-	return len(pair) == 2 && (pair[0].Store == a && pair[1].Store == b || pair[0].Store == b && pair[1].Store == a)
+// objecting is the opinion of a party that has contradicted its leader. No replica has that number, and a verdict renames it.
+const objecting = formerVoter - 1
+
+// Objection is Opposed, for a member that has contradicted its leader.
+func Objection(leader, objector *seampb.Member) []*wire.Party {
+	pair := Opposed(leader, objector)
+	pair[1].Opinion = objecting
+	return pair
+}
+
+// IsObjection reports whether a pair is the Objection of one store to another.
+func IsObjection(pair []*wire.Party, leader, objector uint64) bool {
+	return len(pair) == 2 && pair[0].Store == leader && pair[1].Store == objector && pair[1].Opinion == objecting
 }
 
 // ForbidsReplacing reports whether a change is a verdict after which MayReplace would refuse.

@@ -20,18 +20,18 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 		return nil, nil
 	}
 	r.machine.Describe(h, r.raft.Applied())
-	h.Sources, h.Compare = r.checker.Sources(), r.leading.NeedsWitness(store) || r.differsFrom(store)
+	h.Sources, h.Compare = r.checker.Sources(), r.leading.NeedsWitness(store) || r.hasObjectionFrom(store)
 	return h, data.Linger()
 }
 
-// differsFrom reports whether the log, applied or not, has a difference with a store that awaits a verdict.
-// Unlike an objection, that outlasts the term.
-func (r *Replica) differsFrom(store uint64) bool {
-	differs := rangestate.Opposes(r.machine.State.Differing, r.env.Store, store)
+// hasObjectionFrom reports whether the log, applied or not, has a store's objection to this replica, and no verdict yet.
+// Unlike the controller's memory, that outlasts the term.
+func (r *Replica) hasObjectionFrom(store uint64) bool {
+	has := rangestate.IsObjection(r.machine.State.Differing, r.env.Store, store)
 	for c := range r.raft.LoggedChanges() {
-		differs = differs || rangestate.Opposes(c.Differing, r.env.Store, store)
+		has = has || rangestate.IsObjection(c.Differing, r.env.Store, store)
 	}
-	return differs && !r.machine.State.UnderVerdict()
+	return has && !r.machine.State.UnderVerdict()
 }
 
 // CompareWith includes the replica's data in a snapshot's comparison, if the snapshot must follow from it. Call it exclusively.

@@ -269,7 +269,7 @@ func answersInDispute(read *seampb.Read) bool {
 
 // disputes reports whether a dispute keeps the range from serving a request.
 func (q *Queue) disputes(request *seampb.Request) bool {
-	return q.machine.State.GetDisputed() &&
+	return q.machine.State.Contested() &&
 		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil)
 }
 

@@ -1,6 +1,9 @@
 package scenario
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // startWithAnObjection has B refuse the snapshot of A, which is wrong, while C is down. C will not stand for election.
 func startWithAnObjection(t *testing.T, crash string) *Script {
@@ -18,5 +21,13 @@ func TestWrongLeaderThatIsElectedAgainDoesNotRefillAnObjector(t *testing.T) {
 		if got := do(t, s, "stored B a"); got != "B stores a=1\n" {
 			t.Errorf("after a %s, %s%s", crash, got, s.Status())
 		}
+	}
+}
+
+func TestWrongLeaderAnswersNothingBetweenAnObjectionAndTheVerdict(t *testing.T) {
+	t.Parallel()
+	s := startWithAnObjection(t, "kill")
+	if got := do(t, s, "start C", "get a"); !strings.Contains(got, "UNAVAILABLE") {
+		t.Errorf("a read gives %s%s", got, s.Status())
 	}
 }
