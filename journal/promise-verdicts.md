@@ -46,6 +46,8 @@ To stand in for bad memory, it changed bytes in a stopped node's engine log and 
 **The tests of the fixes** each took one area and a later commit, and reported breaches by promise. Their clean runs are mostly left out below.
 Until `seam upgrade`, their records still showed ef3e152a's order of a `Txn`'s events (E11), and its reasons for a reused ID or an overflow (I3, T4).
 
+**The last check** made four more records under faults, from 25bcf102 on, and they kept every promise that they check. It also found two breaches of Z10.
+
 ## Each promise
 
 The evidence names the test that it comes from. *Since* gives later finds and fixes, and *Open* the known issues. The IDs are this page's own, and are not the rules of docs/architecture.md.
@@ -193,9 +195,9 @@ The evidence names the test that it comes from. *Since* gives later finds and fi
 | E8 | A `Txn` is strictly serializable. | held | *Core:* Records: each write, repeat and status against the history. *Held in the third tests:* clients. |
 | E9 | `DeleteRange` is atomic at least by range. | in part | *Core:* Only as far as the load touches it. *Clients:* 135 of 593 current reads saw half of a plain `DeleteRange` of four ranges. None of 6,243 did in etcd (`etcd-delete-halves-a-txn`). *Held in the third tests:* clients. *Since:* It is now [atomic on up to 1,000 ranges](bugs/bug-etcd-delete-halves-a-txn.md). |
 | E10 | A `Txn` has the stated limits. | in part | *Rest:* 128 puts or gets passed, and 129 were refused. The other bounds were not tried. |
-| E11 | A watch gets each change once, in order. | broken | *Core:* Records: etcd reads, and Go, gRPC and etcd feeds, against the history. *Held in the third tests:* core, clients. *Since:* [A crowd of watches](bugs/bug-crowd-at-a-large-revision.md) got nothing of a large revision, which is fixed. [Slow watchers](bugs/bug-slow-watchers-hold-the-turns.md) had a healthy one end as "compacted", in 2 runs of 2. *Open:* A healthy one still waits behind slow ones at the same revision. |
+| E11 | A watch gets each change once, in order. | broken | *Core:* Records: etcd reads, and Go, gRPC and etcd feeds, against the history. *Held in the third tests:* core, clients. *Since:* [A crowd of watches](bugs/bug-crowd-at-a-large-revision.md) got nothing of a large revision, which is fixed. [Slow watchers](bugs/bug-slow-watchers-hold-the-turns.md) had a healthy one end as "compacted", in 2 runs of 2. *Open:* In `slow-watchers-hold-the-turns`, a healthy one still waits behind slow ones at the same revision. |
 | E12 | Progress comes every 5 s. | in part | *Core:* Only as far as the load touches it. |
-| E13 | Only "compacted" cancels a watch. | broken | *Clients:* Watches had etcd's events, compared key by key. One that resumed through every fault equalled a replay of the history. Slow ones ended only as "compacted". *Since:* [A crowd of watches](bugs/bug-crowd-at-a-large-revision.md) got nothing of a large revision, which is fixed. [Slow watchers](bugs/bug-slow-watchers-hold-the-turns.md) had a healthy one end as "compacted", in 2 runs of 2. *Open:* A healthy one still waits behind slow ones at the same revision. |
+| E13 | Only "compacted" cancels a watch. | broken | *Clients:* Watches had etcd's events, compared key by key. One that resumed through every fault equalled a replay of the history. Slow ones ended only as "compacted". *Since:* [A crowd of watches](bugs/bug-crowd-at-a-large-revision.md) got nothing of a large revision, which is fixed. [Slow watchers](bugs/bug-slow-watchers-hold-the-turns.md) had a healthy one end as "compacted", in 2 runs of 2. *Open:* In `slow-watchers-hold-the-turns`, a healthy one still waits behind slow ones at the same revision. |
 | E14 | Error codes say whether anything changed. | in part | *Core:* Only as far as the load touches it. *Clients:* No `Txn` applied twice. No node's `Unavailable` was met for a write, so that part was not tried. *Held in the third tests:* core, clients. |
 | E15 | Oversized responses and bad revisions are refused. | in part | *Core:* `contracts`: a few calls, with no fault. *Held in the third tests:* core (in part). |
 | E16 | The contacted node's replica answers a serializable read. | broken | *Rest:* `serializable-on-a-survivor`: with two of three nodes dead, such reads get `Unavailable`, as they did at ef3e152a. With a majority, the contacted follower answered. |
@@ -332,7 +334,7 @@ The evidence names the test that it comes from. *Since* gives later finds and fi
 | Z7 | Disk use follows the sizing table. | in part | *Rest:* 101 MB of live data took 100 MiB of tables. The expiry of IDs was not measured. |
 | Z8 | A copy opens without ballast and spare files. | in part | *Rest:* A copy opened, but the small store had no such files to leave out. |
 | Z9 | Replicas and leaders leave a filling disk. | held | *Rest:* At 20% free, a node shed 15 of 25 replicas in 6 s. At 10%, one lost its leaders in under a second. |
-| Z10 | A full range serves reads and deletes. | broken | *Core:* `full-disks`, only for a deleting transaction with a request ID. Reads, six other kinds of delete, and resuming held. *Second core:* [A put in flight](bugs/bug-put-in-flight-stopped-a-full-range.md) stopped a full range. *Since:* Both are fixed. *Open:* [`full-range-waits-for-writes`](bugs/bug-full-range-waits-for-writes.md) and [`no-room-to-compact`](bugs/bug-no-room-to-compact.md). |
+| Z10 | A full range serves reads and deletes. | broken | *Core:* `full-disks`, only for a deleting transaction with a request ID. Reads, six other kinds of delete, and resuming held. *Second core:* [A put in flight](bugs/bug-put-in-flight-stopped-a-full-range.md) stopped a full range. *Since:* Both are fixed. *Open:* [`full-range-waits-for-writes`](bugs/bug-full-range-waits-for-writes.md) and [`no-room-to-compact`](bugs/bug-no-room-to-compact.md). The last check showed the first with every node up, after a reboot or with one disk wholly full. |
 | Z11 | A span delete's time hardly depends on its size. | broken | *Rest:* The command took 0.04 s for 1,000 keys, and 0.15 s for 100,000 larger ones. Nothing bigger was tried. *Third core:* The repeat of an archival [scanned its span](bugs/bug-proof-of-an-archival-stopped-nodes.md). That is fixed. *Open:* With an ID, 1,000 ranges took 8.2 s, and [`span-delete-by-new-clients`](bugs/bug-span-delete-by-new-clients.md) does not end. |
 | Z12 | Threefold overload causes no collapse. | fixed | *Rest:* With a peak of 160,000 requests a second and 480,000 offered, it served 134,000 or more, with no wrong answer. That was one run of 15 s, whose driver shared the cores and fell behind. *Third clients:* 300 callers who [asked about an archival](bugs/bug-proof-of-an-archival-stopped-nodes.md) got 19 answers in 30 s. That is fixed, and the core's case of it passed in a rerun. |
 | Z13 | No request waits 20 s, and no node exits. | broken | *Core:* `batch-outgrows-its-limit`. *Third core:* Requests failed after 20 s behind [the status of an archival](bugs/bug-proof-of-an-archival-stopped-nodes.md) and [a queue of spans](bugs/bug-queue-of-spans-was-quadratic.md). *Since:* All three are fixed, and those two passed in reruns. *Open:* `dispute-behind-reboot` and `full-range-waits-for-writes` stop a range that has a majority. |

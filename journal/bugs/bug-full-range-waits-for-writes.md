@@ -2,7 +2,7 @@
 
 This bug is open.
 
-It is fixed unless a node is also down.
+It is fixed unless a node is also down, has just rebooted or has no byte free.
 
 **Found by** the fixer of [the case of small writes](bug-put-in-flight-stopped-a-full-range.md), who left it.
 
@@ -25,3 +25,10 @@ The argument was that only a leader counts the entries of its own term. That pas
 
 A second reader found no flaw in the argument, and still took it out. It is an exception to Raft's rule for votes, which the models of returning disks and witnessed reads assume, and it had not run on real processes.
 It also helped only until the leader restarted, since a new leader cannot tell whether the absent node had helped to commit those writes. That was too little to gain for a risk to committed data.
+
+## With every node up
+
+The last independent check of the promises found two more cases on real processes, each in two runs. In both, reads and deletes failed until space was freed by hand. No fix was tried, and neither has an expected failure.
+
+- **A follower reboots before the tail is shed** (`full-range-waits-after-a-reboot`). By reading, its vote counts only once its return is committed, and that entry is behind the tail. After a plain restart, a delete took under 2 s in 6 rounds of 6.
+- **With five replicas, one of the full disks has no byte free.** The leader probably keeps choosing that follower, which cannot write. That was not traced.
