@@ -449,7 +449,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A refused start gave up an engine's log that was only mislaid](bugs/bug-refused-open-gave-up-a-mislaid-log.md) | |
 | [A test's remount brought back the failed file system](bugs/bug-remount-kept-the-failed-file-system.md) | |
 | [Near its peak, a restart overloads the ledger](bugs/bug-restart-near-the-peak.md) | `restart-near-the-peak` |
-| [After a pause, a transaction got a revision that a double prints wrongly](bugs/bug-revision-after-a-pause.md) | `revision-in-a-double` |
+| [After a pause, a transaction got a revision that a double prints wrongly](bugs/bug-revision-after-a-pause.md) | |
 | [After a salvage, a busy key's request IDs lost their answers](bugs/bug-salvage-hid-spilled-answers.md) | |
 | [A salvage replayed a long log for each of many splits](bugs/bug-salvage-of-many-splits.md) | |
 | [A lone survivor refuses etcd's serializable reads](bugs/bug-serializable-on-a-survivor.md) | |
@@ -466,9 +466,9 @@ Some of these were limits that the manual or the journal had admitted.
 | [After a pause, a batch gave up on a transaction that had applied](bugs/bug-batch-gave-away-a-doubtful-share.md) | |
 | [A salvage vouched for old copies once their stores had broken](bugs/bug-broken-stores-gave-no-evidence.md) | |
 | [Transactions stayed with a coordinator that was cut off](bugs/bug-coordinator-on-the-small-side.md) | |
-| [A damaged store is replaced late if its node also moves](bugs/bug-damaged-store-replaced-late.md) | `damaged-store-replaced-late` |
-| [An etcd client stays with a slow node](bugs/bug-etcd-client-stays-with-slow-node.md) | open |
-| [A `Txn` cannot delete by an open span a key that it has just put](bugs/bug-etcd-put-and-wipe.md) | `etcd-put-and-wipe` |
+| [A damaged store was replaced late if its node also moved](bugs/bug-damaged-store-replaced-late.md) | |
+| [An etcd client stays with a slow node](bugs/bug-etcd-client-stays-with-slow-node.md) | |
+| [A `Txn` could not delete by an open span a key that it had just put](bugs/bug-etcd-put-and-wipe.md) | |
 | [The fourth node of five was never ready](bugs/bug-fourth-of-five-is-never-ready.md) | |
 | [A full range waits if its writes in flight pass the leeway](bugs/bug-full-range-waits-for-writes.md) | `full-range-waits-for-writes` |
 | [A coordinator chose a home whose followers could store nothing](bugs/bug-home-with-useless-followers.md) | |
@@ -479,7 +479,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [New watches of a lost range delayed all others](bugs/bug-lost-range-delays-new-watches.md) | |
 | [Calls that waited for a lost range kept an idle node shedding](bugs/bug-lost-range-sheds-healthy-calls.md) | |
 | [A few writes that waited took all the room for answers](bugs/bug-lost-range-takes-the-room.md) | |
-| [Some memory comes on top of `node.memory`](bugs/bug-memory-outside-the-plan.md) | open |
+| [Span deletes and long scans took memory on top of `node.memory`](bugs/bug-memory-outside-the-plan.md) | `memory-outside-the-plan` |
 | [A new backup job accepted what copies of the cluster had written](bugs/bug-new-job-accepted-a-copy.md) | |
 | [Old images took over a place that had been pruned](bugs/bug-old-images-took-a-pruned-place.md) | |
 | [A cluster's only node exited on damage, so it could not be salvaged](bugs/bug-only-node-could-not-be-salvaged.md) | |
@@ -488,8 +488,8 @@ Some of these were limits that the manual or the journal had admitted.
 | [A prune makes a restore fail that cannot write to the place](bugs/bug-prune-beside-a-read-only-restore.md) | `prune-beside-a-read-only-restore` |
 | [A put that was in flight as the disks filled stopped its range](bugs/bug-put-in-flight-stopped-a-full-range.md) | |
 | [A record vouched for parts that were lost](bugs/bug-record-before-a-lost-part.md) | |
-| [Calls to healthy ranges are refused just after a range is lost](bugs/bug-refusals-after-a-lost-range.md) | `refusals-after-a-lost-range` |
-| [With five replicas, the removal of a node that came back waits for ever](bugs/bug-removal-of-one-of-five-waits.md) | `removal-of-one-of-five-waits` |
+| [Calls to healthy ranges were refused just after a range was lost](bugs/bug-refusals-after-a-lost-range.md) | |
+| [With five replicas, the removal of a node that came back waited for ever](bugs/bug-removal-of-one-of-five-waits.md) | |
 | [The removal of a node that came back waited for ever, with no reason](bugs/bug-remove-of-a-node-that-was-paused.md) | |
 | [The salvage of a copy could end an original whose store was broken](bugs/bug-salvage-ended-a-broken-original.md) | |
 | [A salvage that was repeated after a store was mended gave the old result](bugs/bug-salvage-ignored-a-mended-store.md) | |
@@ -500,21 +500,81 @@ Some of these were limits that the manual or the journal had admitted.
 | [In a crowd of span transactions, some waited for as long as it lasted](bugs/bug-span-deletes-starved.md) | |
 | [A crowd of repeats ran out of time](bugs/bug-status-crowd.md) | |
 | [The Go client took a slow frame for silence](bugs/bug-thin-link.md) | |
-| [A transaction that reads too much is called invalid, but uses up its ID](bugs/bug-too-large-uses-up-its-id.md) | `too-large-uses-up-its-id` |
+| [A transaction that read too much was called invalid, but used up its ID](bugs/bug-too-large-uses-up-its-id.md) | |
 | [A copy of a folder that could not open joined the real cluster](bugs/bug-torn-copy-joined-its-original.md) | |
-| [An `init` that gets no answer might lose its audit entry](bugs/bug-unanswered-init-loses-its-entry.md) | open |
+| [An `init` that got no answer could lose its audit entry](bugs/bug-unanswered-init-loses-its-entry.md) | |
 | [Watches stayed silent on the small side of a partition](bugs/bug-watch-stays-on-a-cut-off-node.md) | |
-| [A watch through the larger side waits for a range on the smaller side](bugs/bug-watch-waits-on-the-larger-side.md) | `watch-waits-on-the-larger-side` |
+| [A watch through the larger side waited for a range on the smaller side](bugs/bug-watch-waits-on-the-larger-side.md) | |
 | [Fast writes make each snapshot come too late](bugs/bug-writes-outrun-a-snapshot.md) | `writes-outrun-a-snapshot` |
 | [One wrong follower had its range disputed as that grew to five](bugs/bug-wrong-follower-stopped-a-growing-range.md) | |
-| [A restore missed a rival that was not the next manifest](bugs/drill-place-synced-back.md) | open |
+| [A restore missed a rival that was not the next manifest](bugs/drill-place-synced-back.md) | `copy-writes-first` |
 | [A drill's backup left no fork once the cluster had forgotten any author](bugs/fork-after-400-backups.md) | |
 | [A job that took a stopped job's name recorded a false fork](bugs/moved-place-with-a-link.md) | |
-| [A job that lost a race takes its own manifest for a copy's](bugs/own-manifest-after-a-race.md) | open |
+| [A job that lost a race takes its own manifest for a copy's](bugs/own-manifest-after-a-race.md) | |
 | [Deleted data could keep its space after a restart](bugs/space-stays-after-a-restart.md) | |
 | [A stop hid what a drill of ef3e152a had written](bugs/upgrade-drill-then-stop.md) | |
-| [Images from before the first backup took over ef3e152a's backups](bugs/upgrade-images-older-than-the-job.md) | open |
+| [Images from before the first backup took over ef3e152a's backups](bugs/upgrade-images-older-than-the-job.md) | |
 | [A backup that ef3e152a wrote through a link can pass for a copy's](bugs/upgrade-link-moved-on.md) | open |
-| [A bad last page of every log passes for a torn write](bugs/bug-bad-last-page.md) | open |
-| [A lone node that has reopened once does not reopen for a mended page](bugs/bug-lone-reopens-once.md) | open |
-| [A salvage drops the keys behind a bad page that parity could rebuild](bugs/bug-salvage-ignores-parity.md) | `salvage-ignores-parity` |
+| [A bad last page of every log passed for a torn write](bugs/bug-bad-last-page.md) | `tail-lost-with-its-mark` |
+| [A lone node that has reopened once did not reopen for a mended page](bugs/bug-lone-reopens-once.md) | |
+| [A salvage drops the keys behind a bad page that parity could rebuild](bugs/bug-salvage-ignores-parity.md) | |
+| [Span deletes of hundreds of callers left no audit entries](bugs/audit-drops-callers.md) | |
+| [After thousands of splits, a merge left no audit entry](bugs/audit-drops-range-changes.md) | |
+| [A follower counted as caught up just after its return](bugs/bug-caught-up-by-an-old-check.md) | |
+| [A range forgot the check that `seam check` had asked for](bugs/bug-check-forgotten.md) | |
+| [A clock that jumps past the certificates' expiry shuts its node out](bugs/bug-clock-past-the-certificates.md) | |
+| [A coordinator that could not call its peers kept its locks for six seconds](bugs/bug-coordinator-that-cannot-dial.md) | |
+| [A crowd of watches hung at a large revision](bugs/bug-crowd-at-a-large-revision.md) | |
+| [After a reboot, a range needed a replica that it would not refill](bugs/bug-dispute-behind-reboot.md) | `dispute-behind-reboot` |
+| [An empty `--endpoints` sent a command to another cluster](bugs/bug-empty-endpoints-go-elsewhere.md) | |
+| [In a crowd of scans, few transfers through the etcd API succeed](bugs/bug-etcd-transfers-beside-scans.md) | `etcd-transfers-beside-scans` |
+| [One clock that was set back let an expired certificate in](bugs/bug-expired-certificate-gets-in.md) | |
+| [A node that started with its clock behind kept an expired certificate's connection](bugs/bug-expired-gets-in-at-start.md) | `expired-gets-in-at-start` |
+| [A large revision that failed could leave idle watches compacted](bugs/bug-large-revision-compacted-idle-watches.md) | |
+| [libcurl paid twice](bugs/bug-libcurl-paid-twice.md) | |
+| [A cluster's only node does not serve from a copy of its folder](bugs/bug-lone-node-moved-waits.md) | `lone-node-moved-waits` |
+| [No repeat finished a wide span delete with a request ID](bugs/bug-named-span-delete-never-ends.md) | |
+| [A left half waits for a right half that has lost its majority](bugs/bug-neighbor-waits-for-lost-range.md) | `neighbor-waits-for-lost-range` |
+| [A new leader undid a change of the number of replicas](bugs/bug-new-leader-undid-a-setting.md) | |
+| [A halted replica stayed, and a senseless record ended its node](bugs/bug-nonsense-needed-an-operator.md) | |
+| [A wrong leader that was elected again overwrote the replica that had contradicted it](bugs/bug-objection-forgotten.md) | `dispute-behind-reboot` |
+| [A wrong leader overwrote the replica that had contradicted it](bugs/bug-objector-overwritten.md) | `dispute-behind-reboot` |
+| [Old images went on serving, since their ranges had different leaders](bugs/bug-old-copies-in-two-quorums.md) | `two-restores-in-power-cuts` |
+| [An answered transaction's pause was written in a race](bugs/bug-pause-of-an-answered-transaction.md) | |
+| [Asking about a large span delete stopped one node after another](bugs/bug-proof-of-an-archival-stopped-nodes.md) | |
+| [A long queue of spans stopped the coordinator](bugs/bug-queue-of-spans-was-quadratic.md) | |
+| [A node that restarted on the small side of a partition was ready](bugs/bug-ready-on-the-small-side.md) | |
+| [A connection's reader went on after it was relieved](bugs/bug-relieved-reader-read-on.md) | |
+| [A store was set aside though its damaged peers could not read its keys](bugs/bug-set-aside-beside-damaged-peers.md) | |
+| [Slow watchers kept every turn at a large revision](bugs/bug-slow-watchers-hold-the-turns.md) | `slow-watchers-hold-the-turns` |
+| [Repeats by new clients do not finish a wide span delete](bugs/bug-span-delete-by-new-clients.md) | `span-delete-by-new-clients` |
+| [Spans that ended in a lost range held up its healthy neighbor](bugs/bug-span-into-a-lost-range.md) | |
+| [A slow voter fell behind a range that kept splitting](bugs/bug-splits-outrun-a-slow-voter.md) | |
+| [An old vote on the time shut peers out for good](bugs/bug-stale-time-shuts-peers-out.md) | |
+| [The status of a restored transaction failed until an upgrade](bugs/bug-status-at-version-2.md) | |
+| [The survivors of a range refuse recent reads after a second](bugs/bug-survivor-refuses-recent-reads.md) | `survivor-refuses-recent-reads` |
+| [Two disks that were put back in separate power cuts stop the cluster](bugs/bug-two-restores-in-power-cuts.md) | `two-restores-in-power-cuts` |
+| [A voter with no room for a snapshot, and nowhere to go, stays behind](bugs/bug-voter-without-room-stays-behind.md) | `voter-without-room-stays-behind` |
+| [Span deletes and scans waited longer for locks than they had for holds](bugs/bug-waits-that-came-with-locks.md) | |
+| [An etcd watch ended as compacted, though it had kept up](bugs/bug-watch-falsely-compacted.md) | |
+| [A manifest that a restore does not need could fail it](bugs/distant-manifest-fails-a-restore.md) | |
+| [An action that failed halfway had no audit entry](bugs/failed-action-loses-its-entry.md) | |
+| [A restore's hold could land after its release](bugs/hold-after-its-release.md) | |
+| [The restore of a prefix ignored a signal while its hold was being written](bugs/hold-ignores-signal.md) | |
+| [A hold that reached S3 late outlasted its restore](bugs/late-hold.md) | |
+| [A refused removal was in the audit trail as a removal](bugs/refused-removal-looks-done.md) | |
+| [A repeat paid twice after a restore into a cluster that had forgotten a request ID](bugs/restore-longer-keep.md) | |
+| [A restore dropped audit entries that its cluster still had](bugs/restored-trail-drops-entries.md) | |
+| [An answer of S3 that broke off was not asked for again](bugs/s3-answer-breaks-off.md) | |
+| [A listing that stalled hung its command for good](bugs/s3-listing-stalls.md) | |
+| [A salvage could list a hole where parity had left none](bugs/salvage-shared-a-failed-opening.md) | |
+| [A standby refused a backup whose request IDs had all expired](bugs/standby-refuses-expired-ids.md) | |
+| [Hourly backups to dated places forked a nightly one](bugs/two-schedules-fork.md) | |
+| [An audit entry that no disk had saved passed for safe](bugs/unsaved-entry-counts-as-a-copy.md) | |
+| [A refused backup left no fork, though a drill had written to the place](bugs/upgrade-drill-in-a-stopped-place.md) | |
+| [A following job that lacked proof ended for good](bugs/upgrade-during-first-full.md) | |
+| [A cluster took the backups of its own stopped job for a copy's](bugs/upgrade-moved-place.md) | |
+| [A rehearsal of the upgrade took over ef3e152a's backups after a stop](bugs/upgrade-rehearsal-takes-the-place.md) | |
+| [A drill that ran ef3e152a before its upgrade took over the real place](bugs/upgrade-rehearsal-with-own-mount.md) | |
+| [A forced removal's steps acted before their audit entries were saved](bugs/write-off-before-its-entry.md) | |
+| [A write-off could outlast its only audit entry](bugs/write-off-on-one-disk.md) | |

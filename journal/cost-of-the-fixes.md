@@ -47,6 +47,20 @@ And after the fixes to hangs and outages, which add [parity to the logs](bugs/bu
 
 No request failed, and no answer was wrong. The median CPU is 4% higher, which is within the runs' spread.
 
+And once each sync of the log came to be marked by a second one, so that a bad last page cannot pass for a torn write:
+
+| | ef3e152a | b7d20eb1 |
+| --- | --- | --- |
+| CPU for each operation, µs | 31.6, 29.6, 31.5 | 31.6, 31.9, 32.5 |
+| write p50, ms | 3.33, 3.12, 3.38 | 4.21, 4.98, 4.63 |
+| write p99, ms | 28.7, 13.2, 18.5 | 18.0, 22.8, 20.6 |
+| write p99.9, ms | 79, 62, 59 | 68, 83, 77 |
+| read p99, ms | 7.7, 6.4, 6.4 | 5.7, 7.0, 7.0 |
+| disk, MiB | 2,291, 2,803, 2,426 | 3,185, 3,515, 3,269 |
+| the machine's wait for its host, s | 5.9, 0.8, 10.1 | 2.7, 28.3, 10.9 |
+
+No request failed, and no answer was wrong. The median write takes 1.3 ms longer, or 39%.
+
 ## Transfers
 
     bench/transfers.sh seam 0

@@ -44,7 +44,10 @@ That is a plain read, so the peer may still run ef3e152a. If none agrees, the ra
 A node's certificate may now ask for that verdict, as an admin's could.
 
 **The cost.** At its first start after an earlier release, a node and its peers read all its data once. It takes no leaders and is not ready until then, or until it has got no further for 20 s. With 100 small ranges that took under 2 s,
-and no write of a rolling upgrade failed. It was not measured with much data. If all nodes are upgraded at once, each range waits for its comparison. So does a replica with a lock that cannot be released, or with no live peer.
+and no write of a rolling upgrade failed. If all nodes are upgraded at once, each range waits for its comparison. So does a replica with a lock that cannot be released, or with no live peer.
+
+The independent test of upgrades ran most cases once, on crowded cores. With 500 MB a node was ready in under 2 s. With 1,000 ranges it took 11.7 s, against 1.1 s without the comparison,
+and requests waited as long if all nodes were upgraded at once. It did not try a comparison that stalls for 20 s, after which `/readyz` passes with ranges still withheld.
 
 **The test** is `TestValueThatWasSwappedBeforeTheUpgradeIsNeverServed`. It changes a value in a folder of ef3e152a under good checksums, which is all that such a table does. It replaces the expected failure on one engine, which no engine could pass.
 
