@@ -1414,3 +1414,72 @@ The independent test of the last fixes also repeated four of [the records of cli
 | `wide` | Two kinds of counted scan succeeded 19 and 25 times, where 50 are required. No answer was wrong. | Not run to its end. |
 
 69 of the 70 cases of the bugs known at ef3e152a passed on 93de7243. The other failed in its set-up, when SeaweedFS ended a read of the place's `cluster` file early and `seam backup` gave that error. It passed in a second run. The cause was not traced.
+
+## The twentieth check
+
+`scripts/promises.sh` ran on c963e847, beside other tests, at a load of up to 260 on 32 cores. 56 of 56 runs passed. The lanes `loads` and `wide` were left out, since they need a quiet machine.
+Two fixes to objections came later, 89d9e36e and b66701b4.
+
+| run | seed | operations | verdict |
+| --- | --- | --- | --- |
+| `alone` | 651486186 | 10,137 | passed |
+| `feed` | 88719558 | 37 | passed |
+| `bank` | 140961418 | 11,789 | passed |
+| `five-mixed` | 705502064 | 14,180 + 13,876 | passed |
+| `restored` | 567801015 | 14,904 + 7,728 | passed |
+| `power` | 906239900 | 20,270 + 15,541 | passed |
+| `feed-copy` | 640620072 | 63,876 | passed |
+| `salvage` | 741776632 | 16,924 + 7,624 | passed |
+| `dated-ids` | 981351839 | 6,824 | passed |
+| `five` | 924829741 | 49,602 | passed |
+| `every-fault` | 198213867 | 132,749 | passed |
+| `mixed` | 426843009 | 18,597 + 17,365 | passed |
+| `dead-coordinators` | 339660693 | 2,157 | passed |
+| `pins` | 89498369 | 20,935 + 20,585 | passed |
+| `stranded-1` | 552149212 | 12,633 + 6,159 | passed |
+| `deposed` | 458070695 | 14,594 | passed |
+| `five-ledger` | 586367777 | 55 | passed |
+| `etcd-watch` | 418044802 | 66,684 | passed |
+| `backup` | 190848218 | 37 | passed |
+| `access` | 781593227 | 30,082 | passed |
+| `slow-syncs` | 224433499 | 6,812 + 8,791 | passed |
+| `policies` | 235153049 | 62,501 | passed |
+| `fsync` | 922484785 | 438 | passed |
+| `limited` | 331975148 | 20,441 + 13,618 | passed |
+| `stranded-2` | 530059033 | 18,533 + 5,355 | passed |
+| `salvage-reboot` | 640694041 | 28 | passed |
+| `corrupt` | 893720039 | 4,038 | passed |
+| `five-power` | 445403006 | 11,366 + 9,538 | passed |
+| `salvage-two-of-five` | 829466071 | 28 | passed |
+| `every-fault-tls` | 116271962 | 196,366 | passed |
+| `restored-odd` | 794737977 | 15,001 + 6,438 | passed |
+| `disk-needed` | 45211010 | 278 | passed |
+| `elastic` | 692961426 | 221,621 | passed |
+| `salvage-two-of-three` | 375434740 | 28 | passed |
+| `disk-all-full` | 900754038 | 780 | passed |
+| `clocks` | 449093077 | 19,838 + 12,317 | passed |
+| `salvage-three-of-five` | 745571424 | 28 | passed |
+| `fold-one-down` | 399604618 | 33,342 | passed |
+| `salvage-old-disk` | 929364725 | 28 | passed |
+| `intruder` | 201837476 | 151,906 | passed |
+| `forgetful-reboot` | 494961722 | 20,136 | passed |
+| `salvage-old-disks` | 55596614 | 28 | passed |
+| `restored-five` | 447514754 | 16,018 + 5,397 | passed |
+| `reboot-in-turn` | 603698368 | 50,450 | passed |
+| `salvage-clock` | 475978292 | 28 | passed |
+| `copies` | 399684460 | 162,274 | passed |
+| `large-values` | 815594094 | 31,379 + 15,527 | passed |
+| `space` | 954472535 | 194,496 | passed |
+| `forger` | 590591750 | 95,398 | passed |
+| `undecided` | 164402586 | 2,297 | passed |
+| `salvage-twice` | 806643823 | 28 | passed |
+| `kept` | 685561614 | 26,734 | passed |
+| `upgrade` | 165071891 | 113,174 | passed |
+| `tangle` | 970875127 | 56,856 | passed |
+| `unmended` | 335541278 | 131,375 | passed |
+| `disputed` | 305177279 | 128 | passed |
+
+All 70 cases of the bugs known at ef3e152a passed on 25bcf102.
+
+The independent record of clients' requests covered five runs among faults and four upgrades from ef3e152a, with 414,093 calls. The last of each ran on 43feb276. It showed no loss and no wrong answer.
+Three of the upgrades at first failed on etcd's order of events and on an error's reason. Those all came before `seam upgrade` had returned, so the checker was changed to allow them until then.
