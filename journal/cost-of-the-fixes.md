@@ -82,3 +82,13 @@ Later a transaction's record came to list its keys:
 | CPU for each, µs | 200, 163, 198 | 181, 207, 206 |
 
 The median rate is 9% lower, and the median CPU 4% higher. The runs overlap, so three cannot show whether that is a cost.
+
+And with the second sync of the log:
+
+| | ef3e152a | 7826ae88 |
+| --- | --- | --- |
+| paid each second | 20,767, 24,738, 25,995 | 20,811, 20,696, 20,523 |
+| p99, ms | 57.1, 33.2, 30.9 | 38.8, 40.1, 41.6 |
+| CPU for each, µs | 236, 180, 174 | 206, 201, 204 |
+
+The median rate is 16% lower, and the median CPU 13% higher. The callers are a fixed number, so a slower commit lowers the rate.
