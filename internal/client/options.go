@@ -35,6 +35,8 @@ type target struct {
 	leader bool   // begin with the leader, not with a follower
 	addr   string // this node's word is final...
 	only   bool   // ...even if it has no replica
+	// from narrows the choice among followers, if it is not nil.
+	from *Replicas
 }
 
 func readOptionsOf(options []ReadOption) (o readOptions) {

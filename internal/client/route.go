@@ -72,7 +72,7 @@ func (k *call) choose(turn int) (chosen, next choice) {
 			if m.Store == k.route.Leader || k.spin%64 == 0 {
 				k.c.searchSoon(k.req.Key())
 			}
-		case !m.Learner && s.node.usable():
+		case !m.Learner && s.node.usable() && !k.target.from.excepts(m.Store):
 			choices = append(choices, choice{store: s, id: m.Store})
 			if latency := s.node.latency.get(); latency != 0 && (best == 0 || latency < best) {
 				best = latency
@@ -138,7 +138,7 @@ func (k *call) rank(c choice, best time.Duration) int {
 	switch {
 	case c.node.avoid(k.spin):
 		return 6
-	case c.node.local:
+	case c.node.local, k.target.from.prefers(c.id):
 		return 0
 	case slower(c.node.latency.get(), best):
 		c.node.retime(k.sent)

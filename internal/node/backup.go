@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/node/backupapi"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
@@ -14,6 +15,7 @@ func (n *Node) serveBackups() {
 	n.backups = backupapi.New(backupapi.Config{
 		Addr: n.addr, System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID,
 		Directory: n.directory, Nodes: n.addresses, Connect: others.Conn, Logger: n.cfg.Logger,
+		Versions: storeenv.Versions{Newest: n.cfg.versions().Newest, Cluster: n.clusterVersion},
 	})
 	seampb.RegisterBackupsServer(n.server.ForAdmins(), n.backups)
 	backupapi.RegisterCopierServer(n.server.ForNodes(), n.backups)

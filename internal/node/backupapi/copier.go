@@ -14,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -67,8 +68,9 @@ func (s *Service) Copy(ctx context.Context, req *CopyRequest) (*CopyResponse, er
 	name := backup.Name{Since: req.Since, Timestamp: req.Timestamp}
 	tempo, began, copied := tempoOf(name), time.Now(), 0
 	idleSince.Store(&began)
+	agreed := agreedReader{ask: s.cfg.Cluster.ReadChanges, logger: s.cfg.Logger, compares: s.cfg.Versions.MayWrite(version.Strict)}
 	read := func(ctx context.Context, read *seampb.Read) (*seampb.Changes, error) {
-		page, err := s.cfg.Cluster.ReadChanges(ctx, read)
+		page, err := agreed.read(ctx, read)
 		if err == nil && req.Base != 0 && req.Base <= page.Suspect {
 			return nil, status.Error(codes.DataLoss, "a replica that the backup may have read was found wrong, so a new full one is being written")
 		}

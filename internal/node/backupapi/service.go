@@ -23,6 +23,7 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -48,6 +49,7 @@ type Config struct {
 	Directory *directory.Table
 	Nodes     func() []*seampb.Address
 	Connect   func(addr string) (*grpc.ClientConn, error)
+	Versions  storeenv.Versions
 	Logger    *slog.Logger
 }
 
