@@ -573,7 +573,8 @@ Some of these were limits that the manual or the journal had admitted.
 | [Hourly backups to dated places forked a nightly one](bugs/two-schedules-fork.md) | |
 | [An audit entry that no disk had saved passed for safe](bugs/unsaved-entry-counts-as-a-copy.md) | |
 | [A refused backup left no fork, though a drill had written to the place](bugs/upgrade-drill-in-a-stopped-place.md) | |
-| [A following job that lacked proof ended for good](bugs/upgrade-during-first-full.md) | |
+| [A following job that lacked proof ended for good](bugs/upgrade-during-first-full.md) | `upgrade-link-moved-on` |
+| [A waiting drill took the place that the real cluster had adopted](bugs/adopt-lets-drill-in.md) | |
 | [A cluster took the backups of its own stopped job for a copy's](bugs/upgrade-moved-place.md) | |
 | [A rehearsal of the upgrade took over ef3e152a's backups after a stop](bugs/upgrade-rehearsal-takes-the-place.md) | |
 | [A drill that ran ef3e152a before its upgrade took over the real place](bugs/upgrade-rehearsal-with-own-mount.md) | |

@@ -211,9 +211,9 @@ The evidence names the test that it comes from. *Since* gives later finds and fi
 | F8 | An export and a feed make an exact copy. | held | *Clients:* A feed and an export spelled 2,591 awkward keys and values so that they gave the same bytes. |
 | F9 | A slow reader gets an error, never a gap. | held | *Clients:* 486 readers got everything, and 962 got "too old", 14 of them midway. None saw a gap. *Held in the third tests:* tools. |
 | K1 | A backup has all earlier writes and system records. | fixed | *Core:* Each record listed, verified and restored one undamaged following backup. *Tools:* Over 15 restores into one or three nodes matched the ledger, at the latest time and at times within a chain. Settings, a policy and the audit trail came along. *Held in the third tests:* tools. *Since:* A restore [dropped audit entries](bugs/restored-trail-drops-entries.md) that its cluster still had. That is fixed, and passed in a rerun. |
-| K2 | A backup outlives its command and nodes. | broken | *Core:* Records: a following backup ran through the faults. Sixteen restores equalled the history, and repeats on them were right. *Held in the third tests:* tools. *Since:* A following job that ef3e152a had stopped and started again ended at the upgrade, in 2 runs of 2. *Open:* It now waits for the operator's `adopt-` file, as part of [`upgrade-link-moved-on`](bugs/upgrade-link-moved-on.md). |
+| K2 | A backup outlives its command and nodes. | broken | *Core:* Records: a following backup ran through the faults. Sixteen restores equalled the history, and repeats on them were right. *Held in the third tests:* tools. *Since:* A following job that ef3e152a had stopped and started again ended at the upgrade, in 2 runs of 2. *Open:* It still does, as part of [`upgrade-link-moved-on`](bugs/upgrade-link-moved-on.md). |
 | K3 | Incremental backups restore any time between. | broken | *Core:* Each record listed, verified and restored one undamaged following backup. *Tools:* Over 15 restores into one or three nodes matched the ledger, at the latest time and at times within a chain. Settings, a policy and the audit trail came along. *Third tools:* [Two schedules](bugs/two-schedules-fork.md) recorded a false fork. That is fixed. *Open:* [`upgrade-link-moved-on`](bugs/upgrade-link-moved-on.md) records one too. |
-| K4 | A following backup runs until stopped. | broken | *Core:* Each record listed, verified and restored one undamaged following backup. *Tools:* Changes came every 2 to 3 s, and `stop` dropped the pin. Once, with a node restarting about every second under load, the backup fell 51 s behind and then caught up. The periodic full backup was not reached. *Held in the third tests:* core, tools. *Since:* A following job that ef3e152a had stopped and started again ended at the upgrade, in 2 runs of 2. *Open:* It now waits for the operator's `adopt-` file, as part of [`upgrade-link-moved-on`](bugs/upgrade-link-moved-on.md). |
+| K4 | A following backup runs until stopped. | broken | *Core:* Each record listed, verified and restored one undamaged following backup. *Tools:* Changes came every 2 to 3 s, and `stop` dropped the pin. Once, with a node restarting about every second under load, the backup fell 51 s behind and then caught up. The periodic full backup was not reached. *Held in the third tests:* core, tools. *Since:* A following job that ef3e152a had stopped and started again ended at the upgrade, in 2 runs of 2. *Open:* It still does, as part of [`upgrade-link-moved-on`](bugs/upgrade-link-moved-on.md). |
 | K5 | `list` shows the times, and `verify` finds damage. | in part | *Core:* Each record listed, verified and restored one undamaged following backup. *Tools:* `verify` found all of 224 flipped, appended or cut bytes. `list` showed the gaps after a lost file and a dropped pin. *Held in the third tests:* core, tools (in part). |
 | K6 | Pruning deletes only what older times need. | broken | *Tools:* A prune kept the latest time, beside a following backup and beside a restore. A restore of a pruned time failed with an error. *Third tools:* After [a rehearsal of the upgrade](bugs/upgrade-rehearsal-takes-the-place.md), a prune deleted the real backups. *Since:* That, [two more rehearsals](bugs/upgrade-rehearsal-with-own-mount.md) and [two drills](bugs/upgrade-drill-in-a-stopped-place.md) are fixed, and the last four passed in reruns. *Open:* `copy-writes-first` and `prune-beside-a-read-only-restore`. |
 | K7 | Backups manage their pins. | in part | *Tools:* Pins lasted two hours by their listing, and moved along. `--pin 0` was not tried. |

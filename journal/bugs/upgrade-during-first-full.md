@@ -6,8 +6,4 @@
 
 **The cause.** The refusal counted as one that no wait would help.
 
-**The fix.** A following job keeps trying, and `seam status` names the file that it waits for.
-
-**The cost.** It writes nothing until [that step](upgrade-link-moved-on.md).
-
-**The test.** `TestUnprovenPlaceIsForkedUntilItIsAdopted`.
+**A fix was undone.** A following job kept trying until the operator's file was there. That [let a drill take the place](adopt-lets-drill-in.md), which is worse. So this is part of [`upgrade-link-moved-on`](upgrade-link-moved-on.md).

@@ -12,4 +12,16 @@ This bug is open.
 To record no fork here would let a restore give a drill's state after the real cluster had tried to back up.
 The same goes for any place whose job ef3e152a stopped or pushed out. The operator's `adopt-` file lifts the fork.
 
+**No rule can spare the operator that step.** Take a cluster whose following job writes up to T and is then stopped. Take also a drill that was copied before T, never saw the place, and was stopped at the same time.
+Both have the same records, and see the same files. These ways to go on were weighed, and not built:
+
+| option | why not |
+| --- | --- |
+| Compare the place's state at T with the cluster's | The stop dropped the pin, so that history is gone after `history.keep`. |
+| Compare only the keys that the cluster has not written since T | The drill passes if it has since written the keys in which the two differed, as a replay of the ledger's load would. An idle drill's stale backups pass too. |
+| Write a full backup and record no fork, but keep prunes from the older files | A restore of the latest time gives a drill's state. |
+| Write a full backup, and record the fork as well | `seam backup` succeeds, but restores and prunes still refuse. A real cluster that still runs ef3e152a knows no forks, so it restores a rehearsal's backup, and prunes its own. |
+
+The file may name any later time, and ef3e152a ignores it. So [the upgrade's steps](../../docs/upgrading.md#places-whose-backups-were-stopped) have it made beforehand. On three real nodes, no backup then failed.
+
 **The test.** `TestStoppedJobOfAnotherNameIsNoCopy` is expected to fail.

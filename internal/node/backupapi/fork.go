@@ -101,7 +101,7 @@ func (r *round) requireAlone(ctx context.Context) error {
 			stranger, verdict = i, cmp.Or(verdict, status.Errorf(codes.AlreadyExists, "the cluster no longer knows whether it wrote %s there, or a copy of it did; back it up to a new place", n.File()))
 		} else if by == unproven {
 			through, _ := q.proof()
-			stranger, verdict = slices.IndexFunc(names, func(n backup.Name) bool { return n.Timestamp > through }), cmp.Or(verdict, r.needsAdoption(n))
+			stranger, verdict = slices.IndexFunc(names, func(n backup.Name) bool { return n.Timestamp > through }), cmp.Or(verdict, needsAdoption(n))
 			break
 		} else if by != nobody && (r.latest == 0 || n.Timestamp < r.latest) {
 			break

@@ -40,14 +40,10 @@ func (q *inquiry) findProof(ctx context.Context) (int64, error) {
 	return through, err
 }
 
-// needsAdoption ends a job, unless it follows. That one waits for the operator.
-func (r *round) needsAdoption(n backup.Name) error {
-	code := codes.AlreadyExists
-	if r.following {
-		code = codes.Unavailable
-	}
-	return status.Errorf(code, "an earlier release wrote backups there that this cluster has no record of; "+
-		"if this is the real cluster and no drill wrote there, create the empty file %s there, and otherwise back up to a new place", backup.AdoptionOf(n))
+// needsAdoption ends a job, even if it follows. The mark is the same for every copy, so a drill that waited for it would take the place.
+func needsAdoption(n backup.Name) error {
+	return status.Errorf(codes.AlreadyExists, "an earlier release wrote backups there that this cluster has no record of; "+
+		"if this is the real cluster and no drill wrote there, create the empty file %s there and start the backup again, and otherwise back up to a new place", backup.AdoptionOf(n))
 }
 
 // maxEarlier is twice as many jobs as a cluster can have.

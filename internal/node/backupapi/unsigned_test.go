@@ -49,14 +49,14 @@ func TestUnprovenPlaceIsForkedUntilItIsAdopted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := fullRoundBeside(t, c.cluster, c.latest, 10, 12)
 			r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 9)
-			r.following = true
-			r.requireEnd(t, classify(r.checkPlace(t.Context())), codes.Unavailable, 9)
+			r.following = true // a drill that waited would go on once the real cluster was adopted
+			r.requireEnd(t, classify(r.checkPlace(t.Context())), codes.AlreadyExists, 9)
 			if err := r.bucket.Create(t.Context(), "adopt-0000000000000000012", func(io.Writer) error { return nil }); err != nil {
 				t.Fatal(err)
 			}
 			r.requireEnd(t, r.checkPlace(t.Context()), codes.OK, 0)
 			writeFull(t, r.bucket, 13, 0)
-			r.requireEnd(t, r.checkPlace(t.Context()), codes.Unavailable, 12)
+			r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 12)
 		})
 	}
 }
