@@ -75,6 +75,8 @@ type follower struct {
 	// fetching is set while old entries are fetched for it from the disk. The last fetch began at fetched.
 	fetching bool
 	fetched  uint64
+	// askedAt is when it was last asked to stand without the log's tail, or 0.
+	askedAt time.Duration
 
 	catchUp
 }

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -22,32 +23,36 @@ func (g *Group) shedTail() {
 		l.stuckAt, l.stuckSince = g.meta.Commit, now
 	case now-l.stuckSince >= shedAfter+syncsToShed*g.SlowestSync():
 		if f := g.heirWithoutTail(); f != nil {
+			f.askedAt = now
 			g.askToLead(f)
 		}
 		l.stuckSince = now
 	}
 }
 
-// heirWithoutTail returns the exhausted voter with the longest log, if a majority could elect it. A snapshot that is under way comes first.
+// heirWithoutTail returns the voter to ask, if any. They take turns, the longest log first, since one may be unable to write its vote.
+// A snapshot that is under way comes first.
 func (g *Group) heirWithoutTail() (heir *follower) {
 	for _, f := range g.leader.followers {
 		if f.offered {
 			return nil
-		} else if g.isVoter(f.replica) && g.env.Peers.Health(f.store) == peers.Exhausted && (heir == nil || f.reach() > heir.reach()) {
+		} else if g.electableWithoutTail(f) && (heir == nil || cmp.Or(cmp.Compare(f.askedAt, heir.askedAt), cmp.Compare(heir.reach(), f.reach())) < 0) {
 			heir = f
 		}
 	}
-	if heir == nil || heir.reach() < g.meta.Commit || heir.reach() == g.log.LastIndex() {
-		return nil
+	return heir
+}
+
+// electableWithoutTail reports whether a follower is an exhausted voter that lacks some of the tail, and that a majority could elect.
+func (g *Group) electableWithoutTail(heir *follower) bool {
+	if !g.isVoter(heir.replica) || g.env.Peers.Health(heir.store) != peers.Exhausted || heir.reach() < g.meta.Commit || heir.reach() == g.log.LastIndex() {
+		return false
 	}
 	backers := g.members.Where(func(m quorum.Member) bool {
 		f := g.leader.follower(m.Replica)
 		return f != nil && f.reach() <= heir.reach()
 	})
-	if !g.members.Majority(backers & g.membersAtLeast(peers.Sick) & g.countingInFull()) {
-		return nil
-	}
-	return heir
+	return g.members.Majority(backers & g.membersAtLeast(peers.Sick) & g.countingInFull())
 }
 
 // reach is about where its log ends. One that takes no entry of a new leader never matches any.

@@ -15,3 +15,11 @@ func TestPutBeyondTheLeewayDoesNotStopARangeThatAlsoLacksANode(t *testing.T) {
 	}
 	spendDisksUnderAPut(t, "crash C kill")
 }
+
+// C's vote counts only beside A's until its return is committed, and the record of that is behind the put.
+func TestPutBeyondTheLeewayDoesNotStopARangeWhoseFollowerHasRebooted(t *testing.T) {
+	if knownbug.Shows(t, "full-range-waits-for-writes") {
+		return
+	}
+	spendDisksUnderAPut(t, "crash C power-loss", "start C")
+}

@@ -27,6 +27,11 @@ func spendDisksUnderAPut(t *testing.T, faults ...string) {
 	s := start(t, Config())
 	do(t, s, "put a 1", "put b 1", "transfer a A", "run 2s")
 	do(t, s, "hold late ^A>. r1 MsgApp", "begin w on A put c 1", "run 5ms")
+	spendDisks(t, s, faults...)
+}
+
+// spendDisks is the part that follows the put, whose appends are held as "late".
+func spendDisks(t *testing.T, s *Script, faults ...string) {
 	for _, n := range s.Nodes {
 		n.Store().SetFree(64, 20<<30)
 		do(t, s, "space "+n.Name+" spent")
@@ -43,4 +48,26 @@ func TestPutBeyondTheLeewayDoesNotStopARangeWhoseDisksAreSpent(t *testing.T) {
 	spendDisksUnderAPut(t)
 	spendDisksUnderAPut(t, "space A ample")
 	spendDisksUnderAPut(t, "space A ample", "crash A,B,C kill", "start A", "start B", "start C")
+}
+
+// A follower has the whole put, or is asked to stand and never does.
+func TestRangeOfFiveShedsItsTailThoughTheLongestFollowerIsNoHeir(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct{ late, deaf string }{
+		"B has the put":  {"[CDE]", "none"},
+		"B cannot stand": {".", "B"},
+		"C cannot stand": {".", "C"},
+		"D cannot stand": {".", "D"},
+		"E cannot stand": {".", "E"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := Config()
+			config.Nodes, config.Policies, config.Newest = 5, true, true
+			s := start(t, config)
+			do(t, s, "replicas 5", "run 5s", "settle", "put a 1", "put b 1", "transfer a A", "run 2s")
+			do(t, s, "hold late ^A>"+fault.late+" r1 MsgApp", "drop deaf >"+fault.deaf+" r1 MsgTimeoutNow", "begin w on A put c 1", "run 50ms")
+			spendDisks(t, s)
+		})
+	}
 }
