@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,7 +22,8 @@ import (
 //
 //   - If this disk is damaged, lastingly unreadable or out of date, the folder is set
 //     aside and the node joins as a new, empty store, which its peers fill. The old one
-//     first waits until its ranges can spare it (spare.go, remains.go).
+//     first waits until its ranges can spare it (spare.go, remains.go). If what was unreadable
+//     can be read meanwhile, the store is opened again instead.
 //   - If one replica's data is to blame, the store is opened again with that replica halted or paused.
 //   - If anything else that it holds is intact but makes no sense, its peers may hold the
 //     same and be failing alike. It waits likewise, and goes only if they are well. If
@@ -34,8 +36,9 @@ const (
 )
 
 var (
-	errNoPeers = errors.New("there are no other nodes to rebuild it from, so it was left as it is")
-	errLeft    = errors.New("other nodes may hold the same, so it was left as it is; if they are well, start this one with an empty folder")
+	errReadable = errors.New("what was unreadable can be read again")
+	errNoPeers  = errors.New("there are no other nodes to rebuild it from, so it was left as it is")
+	errLeft     = errors.New("other nodes may hold the same, so it was left as it is; if they are well, start this one with an empty folder")
 )
 
 func (n *Node) folder() quarantine.Folder {
@@ -76,7 +79,8 @@ func (n *Node) open() error {
 		verdict = n.condemn(err)
 	}
 	if verdict != nil {
-		if err = n.setAside(verdict); err == nil {
+		// A store takes its lost sector for a bad page, so the error need not name that.
+		if err = n.setAside(verdict, cmp.Or(failedRead(err), n.lostSector)); err == nil {
 			in, err = n.startInstance()
 		}
 	}
@@ -90,6 +94,11 @@ func (n *Node) open() error {
 	return nil
 }
 
+func failedRead(err error) *store.ReadError {
+	read, _ := errors.AsType[*store.ReadError](err)
+	return read
+}
+
 // reprieve reports whether the store is to run once more, until its ranges can spare it (R21).
 // It is if all that it has lost is a sector of a table.
 func (n *Node) reprieve(verdict *quarantine.Verdict) bool {
@@ -101,14 +110,18 @@ func (n *Node) reprieve(verdict *quarantine.Verdict) bool {
 }
 
 // setAside moves the store out of the way. It deletes nothing, as a damaged copy
-// may yet be the last of some key.
-func (n *Node) setAside(verdict *quarantine.Verdict) error {
+// may yet be the last of some key. unread is the read that the verdict rests on, if any.
+func (n *Node) setAside(verdict *quarantine.Verdict, unread *store.ReadError) error {
 	cause := verdict.Cause()
 	saved, err := membership.Load(n.cfg.FS, n.cfg.Dir)
 	if err != nil {
 		return err
 	}
-	if err := n.awaitSpared(saved, cause); err != nil {
+	readable := func() bool { return unread != nil && n.folder().Readable(unread) }
+	if err := n.awaitSpared(saved, cause, readable); err != nil {
+		if errors.Is(err, errReadable) {
+			n.lostSector = nil
+		}
 		return err
 	}
 	return n.moveAside(saved, verdict)
@@ -179,7 +192,7 @@ func (n *Node) awaitFirst() error {
 	for pause := firstReopenPause; n.instance.Load() == nil && n.rest(pause); pause = nextPause(pause, err) {
 		if err = n.openFirst(); err == nil {
 			n.cfg.Logger.Info("the store is running", "store", n.StoreID())
-		} else if !refused(err) {
+		} else if !refused(err) && !errors.Is(err, errReadable) {
 			return err
 		}
 	}
@@ -236,7 +249,7 @@ func (n *Node) replace(old *instance, cause error) error {
 		// clean, so a reopened store would take them for durable.
 		pagecache.Forget(n.path(storeFolder))
 		if verdict := n.condemn(cause); verdict != nil && !n.reprieve(verdict) {
-			err = n.setAside(verdict)
+			err = n.setAside(verdict, failedRead(cause))
 		}
 		if err == nil {
 			cause = nil

@@ -52,7 +52,8 @@ func (n *Node) alone(saved *membership.Saved) bool {
 }
 
 // awaitSpared returns nil once a store that will not run again may be set aside. The only node's never may.
-func (n *Node) awaitSpared(saved *membership.Saved, cause error) error {
+// It returns errReadable if the disk recovers first, and no salvage has ended the store.
+func (n *Node) awaitSpared(saved *membership.Saved, cause error, readable func() bool) error {
 	var irreplaceable error
 	if n.alone(saved) {
 		irreplaceable = fmt.Errorf("%w; %w", cause, errNoPeers)
@@ -71,27 +72,32 @@ func (n *Node) awaitSpared(saved *membership.Saved, cause error) error {
 	}
 	n.broken.Store(b)
 	defer n.broken.Store(nil)
+	err := errReadable
 	if irreplaceable != nil {
 		n.cfg.Logger.Error(aloneWarning, "cause", cause)
-	} else if err := n.askUntilSpared(saved, cluster, cause); err != nil {
+		for sleep.For(n.ctx, spareEvery) && !readable() {
+		}
+	} else if err = n.askUntilSpared(saved, cluster, cause, readable); errors.Is(err, membership.ErrCopy) {
 		b.release(true)
 		return err
 	}
-	if irreplaceable != nil || !b.release(false) {
+	if !b.release(false) {
 		<-n.ctx.Done()
 		b.release(true)
 	}
-	return n.ctx.Err()
+	return cmp.Or(n.ctx.Err(), err)
 }
 
 // askUntilSpared returns once every range can do without the folder's store, or the node closes.
 // They always can if the folder is a copy and its original runs, and the node must then not join them.
-func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause error) error {
+func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause error, readable func() bool) error {
 	peers := slices.DeleteFunc(slices.Concat(saved.Peers(), n.company()), func(addr string) bool { return addr == n.addr })
 	pending := []keys.Span{{}}
 	for warned := map[string]bool{}; len(pending) > 0 && n.ctx.Err() == nil; {
 		var why error
-		if pending, why = n.unspared(peers, cluster, saved.Store(), pending); why == nil || !sleep.For(n.ctx, spareEvery) {
+		if pending, why = n.unspared(peers, cluster, saved.Store(), pending); readable() {
+			return errReadable
+		} else if why == nil || !sleep.For(n.ctx, spareEvery) {
 			break
 		} else if !warned[why.Error()] {
 			n.cfg.Logger.Error(heldWarning, "cause", cause, "why", why)

@@ -4,15 +4,19 @@ package node_test
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -164,6 +168,46 @@ func TestStoresWhoseLogsArePutBackGoOn(t *testing.T) {
 		w.Restart(1)
 	}
 	checkStatements(t, w.kv, 10, 1<<10)
+}
+
+// The disks work, but for some files, so the stores are taken for lost. No node is restarted once those can be read.
+func TestHeldStoresGoOnOnceTheirFilesCanBeRead(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]struct {
+		nodes   int
+		pattern string
+	}{
+		"two stores' manifests":    {3, "state/MANIFEST-*"},
+		"two stores' tables":       {3, "state/*.sst"},
+		"the only node's manifest": {1, "state/MANIFEST-*"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk := &scarredDisk{FS: vfs.Default}
+			c := testcluster.Start(t, testcluster.Config{Nodes: harm.nodes, Prepare: func(_ int, cfg *node.Config) { cfg.FS = disk }})
+			check, ids := write(t, c), make([]uint64, min(harm.nodes, 2))
+			for i := range ids {
+				ids[i] = c.Node(i).StoreID()
+				c.Restart(i) // which flushes
+			}
+			c.WaitHealthy()
+			for i := range ids {
+				c.Kill(i)
+			}
+			for i := range ids {
+				for _, path := range filesOf(c.Dir(i), harm.pattern) {
+					disk.locked(func() { disk.addScar(path, 0, math.MaxInt64) })
+				}
+				c.Restart(i)
+				eventually(t, "the node to hold its store", func() bool { return c.Node(i).Held() != nil })
+			}
+			disk.locked(func() { disk.scars = nil })
+			for i, id := range ids {
+				eventually(t, "the same store to run again", func() bool { return c.Node(i).StoreID() == id })
+			}
+			check()
+		})
+	}
 }
 
 func TestSalvageRebuildsABadPageFromItsTablesParity(t *testing.T) {

@@ -65,6 +65,11 @@ func (f Folder) lost(read *store.ReadError) bool {
 	return store.OfTheMedium(f.read(read.Path, read.Offset, read.Length)) // or the volume came back just now
 }
 
+// Readable reports whether a read that has failed now succeeds. A verdict that rested on it no longer holds.
+func (f Folder) Readable(read *store.ReadError) bool {
+	return f.read(read.Path, read.Offset, read.Length) == nil
+}
+
 func (f Folder) read(path string, offset, length int64) error {
 	if info, err := f.FS.Stat(path); err != nil {
 		return err
