@@ -580,3 +580,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [A drill that ran ef3e152a before its upgrade took over the real place](bugs/upgrade-rehearsal-with-own-mount.md) | |
 | [A forced removal's steps acted before their audit entries were saved](bugs/write-off-before-its-entry.md) | |
 | [A write-off could outlast its only audit entry](bugs/write-off-on-one-disk.md) | |
+| [Stores that a passing disk error had stopped waited for a restart](bugs/held-store-never-looked-again.md) | |
