@@ -14,8 +14,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
@@ -72,7 +70,11 @@ func (e BadRow) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err
 // Read calls fn, which may keep its arguments, for each row. It takes UTF-8, or UTF-16 with a byte order mark,
 // and passes over blank lines. With escaped, \xNN in text is a byte.
 func Read(r io.Reader, escaped bool, fn func(key, value []byte) error) error {
-	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	r, err := asUTF8(r)
+	if err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(r)
 	lines.Buffer(make([]byte, 64<<10), maxLine)
 	lines.Split(anyLineEnd)
 	number := 1
@@ -167,11 +169,14 @@ const example = `each line must be one object, such as {"key":"a","value":"1"}`
 func explain(text []byte, err error) error {
 	syntax, isSyntax := errors.AsType[*jsontext.SyntacticError](err)
 	meaning, isMeaning := errors.AsType[*json.SemanticError](err)
+	before, _, halved := bytes.Cut(text, []byte(halfPair))
 	switch {
 	case bytes.HasPrefix(text, []byte{0x1f, 0x8b}):
 		return errors.New(`the file is compressed: run "gunzip -c FILE | seam import -"`)
 	case bytes.IndexByte(text, 0) >= 0:
 		return errors.New("it has zero bytes, as UTF-16 does: save the file as UTF-8")
+	case halved:
+		return fmt.Errorf("character %d is cut short, or is half of a UTF-16 surrogate pair", utf8.RuneCount(before)+1)
 	case !utf8.Valid(text):
 		return errors.New(`it is not UTF-8: save the file as that, and give other bytes as "key_base64" or "value_base64"`)
 	case text[0] == '[':

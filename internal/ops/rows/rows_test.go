@@ -2,10 +2,13 @@ package rows
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"unicode/utf16"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -56,6 +59,27 @@ func TestABadRowIsNamedByItsLine(t *testing.T) {
 	err := Read(iotest.OneByteReader(strings.NewReader("\r\n\r\n\rbad")), false, nil)
 	if !strings.HasPrefix(fmt.Sprint(err), "line 4: ") {
 		t.Error(err)
+	}
+}
+
+func TestHalfASurrogatePairIsRefused(t *testing.T) {
+	units := func(text string) []uint16 { return utf16.Encode([]rune(text)) }
+	whole := strings.Repeat("😀\ufffd", 3000) // some pair lies across the end of a buffer
+	for _, order := range []binary.ByteOrder{binary.LittleEndian, binary.BigEndian} {
+		for _, half := range [][]uint16{{0xd83d}, {0xde00}, {0xde00, 0xd83d}, {0xd83d, 0xd83d, 0xde00}} {
+			for _, rest := range []string{`","value":"1"}`, ""} {
+				file, _ := binary.Append(nil, order, slices.Concat(units("\ufeff"+`{"key":"a","value":"`+whole+"\"}\n"+`{"key":"é`), half, units(rest)))
+				got, err := readAll(string(file), false)
+				if got != fmt.Sprintf(`"a"=%q `, whole) || !strings.HasPrefix(fmt.Sprint(err), "line 2: character 10 ") {
+					t.Errorf("%v %x gives …%s, %v", order, half, got[max(len(got)-20, 0):], err)
+				}
+			}
+		}
+	}
+	for _, key := range []string{`\ud83d`, `\ude00`, `\ud83d\u0041`, "\xed\xa0\xbd", "\xe9"} {
+		if got, err := readAll("\ufeff"+`{"key":"`+key+`","value":"1"}`, false); err == nil {
+			t.Errorf("%q gives %s", key, got)
+		}
 	}
 }
 
