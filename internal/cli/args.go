@@ -41,31 +41,41 @@ func (f decimalFlag) Set(text string) error {
 	return nil
 }
 
-// onceFlag is a flag that guards a write. By itself it would drop all but its last value.
+// onceFlag is a flag that holds one value. By itself it would drop all but its last value.
 type onceFlag struct {
 	pflag.Value
 	given *string
 }
 
+var errTwice = errors.New("only one could count")
+
 func (f *onceFlag) Set(text string) error {
 	if f.given != nil && *f.given != text {
-		return fmt.Errorf("it is also given as %q, and only one could count", *f.given)
+		return fmt.Errorf("it is also given as %q, and %w", *f.given, errTwice)
 	}
 	f.given = &text
 	return f.Value.Set(text)
 }
 
-// tightenFlags has the flags of a command, and of all beneath it, read their numbers as decimal, and take a guard only once.
+// takesLast reports whether a later value replaces an earlier one. Units and scripts that start a node or a benchmark
+// put their caller's flags after their own, as any wrapper may do with a timeout.
+func takesLast(cmd *cobra.Command, f *pflag.Flag) bool {
+	path := cmd.CommandPath()
+	return path == "seam start" || strings.HasPrefix(path, "seam bench") || f.Name == "timeout"
+}
+
+// tightenFlags has the flags of a command, and of all beneath it, read their numbers as decimal, and refuse a second value.
 func tightenFlags(cmd *cobra.Command) {
-	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+	tighten := func(f *pflag.Flag) {
 		if strings.HasPrefix(strings.TrimPrefix(f.Value.Type(), "u"), "int") {
 			f.Value = decimalFlag{f.Value}
 		}
-		switch f.Name {
-		case "min", "if-value", "request-id", "request-date":
+		if _, list := f.Value.(pflag.SliceValue); !list && !takesLast(cmd, f) {
 			f.Value = &onceFlag{Value: f.Value}
 		}
-	})
+	}
+	cmd.Flags().VisitAll(tighten)
+	cmd.PersistentFlags().VisitAll(tighten)
 	for _, sub := range cmd.Commands() {
 		tightenFlags(sub)
 	}
@@ -84,7 +94,7 @@ func cleanAddrs(what string, addrs []string) error {
 
 // explainFlagError names the cause where a value was taken for a flag, or given to one that has none.
 func explainFlagError(_ *cobra.Command, err error) error {
-	if bad, ok := errors.AsType[*pflag.InvalidValueError](err); ok && bad.GetFlag().NoOptDefVal != "" {
+	if bad, ok := errors.AsType[*pflag.InvalidValueError](err); ok && bad.GetFlag().NoOptDefVal != "" && !errors.Is(err, errTwice) {
 		return fmt.Errorf(`--%s is a switch, and takes no "=%s"`, bad.GetFlag().Name, bad.GetValue())
 	} else if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedShortnames() != "" {
 		return fmt.Errorf(`%w; flags begin with two dashes, and a key or value that begins with one must follow "--"`, err)

@@ -55,3 +55,26 @@ func TestNoArgumentIsDroppedInSilence(t *testing.T) {
 		t.Errorf("seam put -h: exit %d", code)
 	}
 }
+
+func TestFlagWithTwoValuesIsRefused(t *testing.T) {
+	for line, refused := range map[string]bool{
+		"certs issue ann --role reader --role admin": true,
+		"certs --dir a revoke ann.crt --dir b":       true,
+		"backup --to a --to b":                       true,
+		"--certs a get k --certs b":                  true,
+		"restore --at -1s --at -2s":                  true,
+		"scan --limit 1 --limit 2":                   true,
+		"import - --overwrite=false --overwrite":     true,
+
+		"--json get k --json":                   false,
+		"certs issue ann --prefix a --prefix b": false,
+		"get k --timeout 1s --timeout 2s":       false,
+		"start --zone= --zone a":                false,
+		"bench transfers --ranges 9 --ranges 3": false,
+	} {
+		cmd, flags, _ := newRoot().Find(strings.Fields(line))
+		if err := explainFlagError(cmd, cmd.ParseFlags(flags)); (err != nil) != refused || refused && !strings.Contains(err.Error(), "only one could count") {
+			t.Errorf("seam %s: %v", line, err)
+		}
+	}
+}
