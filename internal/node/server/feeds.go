@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
 const (
@@ -34,8 +36,9 @@ func (r *feedReports) note(at time.Duration, f *seampb.Feed) *seampb.Feed {
 	return r.now.Slower(r.before)
 }
 
+// noteFeed takes a caller's word only for a feed that it may read.
 func (s *Server) noteFeed(ctx context.Context, f *seampb.Feed) {
-	if from, _ := ctx.Value(fromKey{}).(string); f != nil {
+	if from, _ := ctx.Value(fromKey{}).(string); f != nil && certs.GrantIn(ctx).Allows(keys.Span{Start: f.Start, End: f.End}, false) == nil {
 		s.feeds.note(time.Since(s.epoch), shown(f, from))
 	}
 }
