@@ -10,6 +10,8 @@ import (
 const (
 	// certificateEvery is how soon a revocation ends open connections.
 	certificateEvery = 2 * time.Second
+	// firstWordEvery is how soon the first vote on the time ends the connections of a peer whose certificate had expired.
+	firstWordEvery = 50 * time.Millisecond
 	// renewWithin is how long before a certificate expires the log begins to say so.
 	renewWithin = 30 * 24 * time.Hour
 	remindEvery = time.Hour
@@ -25,11 +27,7 @@ func (n *Node) watchCertificate() {
 		}
 	}
 	for running := true; running; running = sleep.For(n.ctx, certificateEvery) {
-		if in := n.instance.Load(); in != nil {
-			if now, sure := in.store.WallTime(); sure {
-				n.certs.NoteTime(time.Unix(0, now))
-			}
-		}
+		n.noteTime()
 		expiry, err := n.certs.Check()
 		if err != nil {
 			remind(slog.LevelWarn, "cannot load the certificate's files, so the last good ones stay in use", "err", err)
@@ -40,6 +38,33 @@ func (n *Node) watchCertificate() {
 			remind(slog.LevelWarn, `the certificate expires soon: renew it with "seam certs"`, "expiry", expiry)
 		}
 	}
+}
+
+// listenForTime comes before the first client is served.
+func (n *Node) listenForTime() {
+	if n.certs == nil {
+		return
+	}
+	if in := n.instance.Load(); in != nil && in.members().ClusterID() != "" {
+		n.certs.ExpectTime()
+	}
+	n.wg.Go(func() {
+		for !n.noteTime() && sleep.For(n.ctx, firstWordEvery) {
+		}
+	})
+}
+
+// noteTime has certificates judged by the cluster's time, if the node is sure of that.
+func (n *Node) noteTime() bool {
+	in := n.instance.Load()
+	if in == nil {
+		return false
+	}
+	now, sure := in.store.WallTime()
+	if sure {
+		n.certs.NoteTime(time.Unix(0, now))
+	}
+	return sure
 }
 
 func (n *Node) latestTime() (_ time.Time, known bool) {

@@ -118,6 +118,7 @@ func (n *Node) serveClients() error {
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
 	restore.RegisterRestoreServer(n.server.ForAdmins(), &restoreService{n: n})
 	n.serveBackups()
+	n.listenForTime()
 	n.wg.Go(func() {
 		defer close(n.allTaken)
 		n.server.Serve(n.port)

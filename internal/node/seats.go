@@ -70,3 +70,37 @@ func (ss *seats) close(conn net.Conn, change http.ConnState) {
 		s.(*seat).leave()
 	}
 }
+
+// screen ends the connection of a caller in doubt, unless Grant.Screen allows both its request and the answer.
+func screen(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s := r.Context().Value(seatKey{}).(*seat); s.ctx != nil && certs.GrantIn(s.ctx).InDoubt() {
+			if w = (screenedWriter{w, s}); s.screen() != nil {
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *seat) screen() error {
+	err := certs.GrantIn(s.ctx).Screen(s.ctx)
+	if err != nil {
+		s.conn.Close()
+	}
+	return err
+}
+
+type screenedWriter struct {
+	http.ResponseWriter
+	seat *seat
+}
+
+func (w screenedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w screenedWriter) Write(p []byte) (int, error) {
+	if err := w.seat.screen(); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
+}

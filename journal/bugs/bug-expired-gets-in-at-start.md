@@ -1,6 +1,6 @@
 # A node that started with its clock behind kept an expired certificate's connection
 
-This bug is open.
+This bug is fixed, but for [a part that cannot be](#what-no-fix-can-close).
 
 **Found by** the independent test of the last fixes.
 
@@ -8,12 +8,36 @@ This bug is open.
 
 **The cause.** Only a handshake was judged, and only once.
 
-**What was fixed.** The first word of the cluster's time ends each connection whose certificate had expired when it was made.
+**The fix.** The first undisputed vote on the time ends each connection whose certificate, or an authority above it, had expired when it was made.
 
-A caller that connects before that word is in doubt, and writes nothing by any API. It is cleared once the node hears another machine, if its certificate was in date by the latest that the true time may be: the median of the clocks, or the later of two. To wait for agreement instead would refuse every write while one node is down and another's clock is a second off.
+A caller that connects before that vote is in doubt, whatever its role. It is cleared once the node hears another machine, if its certificate was in date by the latest that the true time may be: the median of the clocks, or the later of two. To wait for agreement instead would refuse every write while one node is down and another's clock is a second off.
 
-**The cost.** Until a node that has started hears the time, it answers writes as unavailable. By HTTP, gRPC and etcd they first wait until their connection is 5 s old. If it hears only one machine, whose clock is past a certificate's expiry, that certificate's writes are refused until a third is heard. An etcd connection made in doubt does without the inline path. No speed was measured.
+| the node | what a caller in doubt gets |
+| --- | --- |
+| is a member, started under 2 s ago, and has heard no other clock | It waits. |
+| has heard a clock by which the certificate had expired | Its connection ends before another request is taken or another answer is sent. So it does not get a read that had waited for the peers. |
+| has listened in vain | It may read what the node can answer alone, and an admin may found, remove or salvage. Every other write or change is unavailable. |
 
-**What is left.** Until the first word, which comes up to 2 s after its peers have outvoted its clock, such a node still serves the certificate's reads and an admin's calls, and takes a node's certificate. Reads on a node that is cut off, `seam init` and salvage must work with no other clock to ask. `TestExpiredCertificateIsRefusedBeforeTheFirstWordOfTheTime` shows the gap, and is expected to fail.
+The first fix held only the writes of keys, and not a node's. It went by the caller's own certificate alone, and looked for the vote only every 2 s.
 
-**The tests** are `TestFirstWordOfTheTimeEndsConnectionsThatCameAfterTheirExpiry`, `TestCallerIsInDoubtUntilItsCertificateIsSurelyInDate` and `TestNodeTakesNoWriteUntilItHasHeardTheTime`.
+**The cost.** With TLS, a member that starts and hears nobody answers no caller for 2 s, apart from the probes. It then answers writes and an admin's changes as unavailable, which by HTTP, gRPC and etcd first wait until their connection is 5 s old.
+If it hears only one machine, whose clock is past a certificate's expiry, that certificate is shut out until a third is heard. An etcd connection made in doubt does without the inline path. No speed was measured.
+
+**The tests** are `TestNeitherPortAnswersACertificateThatAPeersClockCallsExpired`, `TestCallerInDoubtIsServedOnlyByANodeThatHasListenedInVain`, `TestCertificateExpiresWithItsAuthority`,
+`TestFirstWordOfTheTimeEndsConnectionsThatCameAfterTheirExpiry`, `TestCallerIsInDoubtUntilItsCertificateIsSurelyInDate` and `TestNodeTakesNoWriteUntilItHasHeardTheTime`.
+
+## What no fix can close
+
+A machine stops at noon on Monday, and a certificate expires that evening. In one history the machine starts again a minute later. In the other it starts on Tuesday, with a clock that shows a minute past noon on Monday.
+In both it hears no other machine. Its disk, its clocks and all that it receives are the same, so it does the same, however long it first waits. A time saved on the disk is no help, since it is before the expiry in both.
+
+In the first history the certificate is good, and the node must do these things for its holder. So it does them in the second.
+
+| what it must do | why |
+| --- | --- |
+| answer reads of the past, and show its status | The survivors of a lost majority [promise that](../../docs/runbooks.md#a-majority-is-down). |
+| take `seam init`, a forced removal and a salvage | Each is for a node that may have no peer to ask. |
+| serve everything, if its machine holds the cluster or a range's majority | Such a range owes service, and no other clock is within reach. |
+| take a node's certificate as a peer | Only peers can tell it the time, so no cluster could form or restart otherwise. Such a peer's clock then has a vote, and if it is behind too, the two agree. |
+
+A revocation needs no clock, and closes all of these. `TestExpiredCertificateIsRefusedByANodeThatHearsNoOtherClock` shows the gap, and is expected to fail.

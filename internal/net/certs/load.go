@@ -33,6 +33,8 @@ type Source struct {
 	expiry time.Time
 	// rechecked is when the files were last read for a client's connection.
 	rechecked time.Time
+	// listenUntil is set by ExpectTime.
+	listenUntil time.Time
 }
 
 // Load reads the files of a role.

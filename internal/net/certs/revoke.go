@@ -115,11 +115,17 @@ func (t trust) next(authorities, list pemFile) (*trust, error) {
 // longestChain is how many certificates a peer may present.
 const longestChain = 8
 
-// verify checks a peer's chain as of a time. An intermediate authority is used only once it has
-// been verified itself, so no signature is ever checked against a key that a stranger chose.
+// verify checks a peer's chain as of a time.
 func (t *trust) verify(presented []*x509.Certificate, at time.Time, usage x509.ExtKeyUsage) error {
+	_, err := t.goodUntil(presented, at, usage)
+	return err
+}
+
+// goodUntil is verify, and returns when the certificate or an authority above it expires. An intermediate authority is
+// used only once it has been verified itself, so no signature is ever checked against a key that a stranger chose.
+func (t *trust) goodUntil(presented []*x509.Certificate, at time.Time, usage x509.ExtKeyUsage) (expiry time.Time, _ error) {
 	if len(presented) > longestChain {
-		return fmt.Errorf("a chain of %d certificates is too long", len(presented))
+		return expiry, fmt.Errorf("a chain of %d certificates is too long", len(presented))
 	}
 	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{usage}}
 	for rest, before := slices.Clone(presented[1:]), 0; len(rest) != before; {
@@ -134,9 +140,14 @@ func (t *trust) verify(presented []*x509.Certificate, at time.Time, usage x509.E
 	}
 	chains, err := presented[0].Verify(options)
 	if err == nil && slices.ContainsFunc(slices.Concat(chains...), t.isRevoked) {
-		err = errRevoked
+		return expiry, errRevoked
 	}
-	return err
+	for _, chain := range chains {
+		if first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry, err
 }
 
 // An agreedTime is the cluster's, as of a reading of the machine's clocks.
@@ -154,7 +165,7 @@ func (s *Source) NoteTime(agreed time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for w := range s.watchers {
-		if len(w.presented) > 0 && agreed.Add(-time.Since(w.opened)).After(w.presented[0].NotAfter) {
+		if opened := agreed.Add(-time.Since(w.opened)); len(w.presented) > 0 && opened.After(w.expiry) {
 			delete(s.watchers, w)
 			w.drop()
 		}
@@ -196,6 +207,7 @@ func (s *Source) checkNotRevoked(state tls.ConnectionState) error {
 type watcher struct {
 	presented []*x509.Certificate
 	since     time.Time
+	expiry    time.Time
 	opened    time.Time // by the machine's clocks
 	drop      func()
 }
@@ -209,9 +221,10 @@ func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
 	if state != nil {
 		if w.presented = state.PeerCertificates; len(w.presented) > 0 {
 			w.since = s.timeFor(w.presented, s.cert)
+			w.expiry, _ = s.trust.goodUntil(w.presented, w.since, x509.ExtKeyUsageAny)
 		}
 		// The files may have changed since the handshake.
-		if !s.trust.keeps(w) {
+		if w.expiry.IsZero() {
 			drop()
 		}
 	}

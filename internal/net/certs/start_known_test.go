@@ -3,24 +3,21 @@
 package certs
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
-func TestExpiredCertificateIsRefusedBeforeTheFirstWordOfTheTime(t *testing.T) {
+func TestExpiredCertificateIsRefusedByANodeThatHearsNoOtherClock(t *testing.T) {
 	if knownbug.Shows(t, "expired-gets-in-at-start") {
 		return
 	}
-	dir, _ := generated(t)
-	node, err := Load(dir, Node)
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, early := handshake(t, node, clientOf(t, dir, Client), "localhost")
-	node.NoteTime(time.Now().Add(30 * year)) // so far behind is the machine's clock
-	if _, late := handshake(t, node, clientOf(t, dir, Client), "localhost"); early == nil {
-		t.Errorf("it got in, and only then was told: %v", late)
+	_, node := generated(t)
+	unheard := func() (time.Time, bool) { return time.Now().Add(30 * year), false } // so far behind is the machine's clock
+	if g := node.Admit(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{node.cert.Leaf}}, unheard); g.Screen(t.Context()) == nil {
+		t.Error("it got in")
 	}
 }

@@ -105,6 +105,9 @@ func (s *Server) guardAdmin(ctx context.Context, req any, info *grpc.UnaryServer
 	}
 	action := path.Base(info.FullMethod)
 	if err = errNotAdmin; g.Role == certs.Admin {
+		err = awaitJudgment(ctx, req, info)
+	}
+	if err == nil {
 		resp, err = s.act(ctx, action, req.(proto.Message), handler)
 	}
 	s.logAction(ctx, action, req.(proto.Message), err)

@@ -37,6 +37,8 @@ func (s *Server) RegisterSystem(service seampb.SystemServer) {
 	seampb.RegisterSystemServer(s.rpc.Through(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if certs.GrantIn(ctx).Role != certs.Admin {
 			return s.guardAdmin(ctx, req, info, handler)
+		} else if err := awaitJudgment(ctx, req, info); err != nil {
+			return nil, err
 		}
 		return handler(ctx, req)
 	}), service)

@@ -98,6 +98,9 @@ func clientOf(from net.Addr, state *tls.ConnectionState) string {
 }
 
 func (s *Server) serveClient(ctx context.Context, c *transport.Client) {
+	if g := certs.GrantIn(ctx); g.InDoubt() {
+		c.Conn = screenedConn{c.Conn, ctx, g}
+	}
 	if who := s.callerIn(ctx); !who.unlimited {
 		ctx, c.Conn = who.pace.Govern(ctx, c.Conn, s.pressure)
 	}

@@ -35,8 +35,10 @@ func RequireAdmin(ctx context.Context) error {
 
 // ForAdmins takes services whose unary calls only an admin may make. It does not log them.
 func (s *Server) ForAdmins() grpc.ServiceRegistrar {
-	return s.rpc.Through(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	return s.rpc.Through(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if err := RequireAdmin(ctx); err != nil {
+			return nil, err
+		} else if err := awaitJudgment(ctx, req, info); err != nil {
 			return nil, err
 		}
 		return handler(ctx, req)
