@@ -531,6 +531,9 @@ Some of these were limits that the manual or the journal had admitted.
 | [In a crowd of scans, few transfers through the etcd API succeed](bugs/bug-etcd-transfers-beside-scans.md) | `etcd-transfers-beside-scans` |
 | [One clock that was set back let an expired certificate in](bugs/bug-expired-certificate-gets-in.md) | |
 | [A node that started with its clock behind kept an expired certificate's connection](bugs/bug-expired-gets-in-at-start.md) | `expired-gets-in-at-start` |
+| [An import changed half a surrogate pair into U+FFFD](bugs/bug-half-a-surrogate-pair.md) | |
+| [Of two values for one flag, the last won in silence](bugs/bug-last-of-two-flags.md) | |
+| [A client with a prefix could misstate any feed's lag](bugs/bug-lag-of-anothers-feed.md) | |
 | [A large revision that failed could leave idle watches compacted](bugs/bug-large-revision-compacted-idle-watches.md) | |
 | [libcurl paid twice](bugs/bug-libcurl-paid-twice.md) | |
 | [A cluster's only node does not serve from a copy of its folder](bugs/bug-lone-node-moved-waits.md) | `lone-node-moved-waits` |
