@@ -38,10 +38,8 @@ func (w *Write) Kind() WriteKind {
 	return MixedWrite
 }
 
-// AsksAboutTransaction reports whether a write asks for the whole status of a transaction's request ID.
-func (w *Write) AsksAboutTransaction() bool {
-	return w.GetAsks() && len(w.RequestId) == 0 && w.Subject == nil
-}
+// AsksForStatus reports whether a write asks for the whole status of a request ID.
+func (w *Write) AsksForStatus() bool { return w.GetAsks() && w.Subject == nil }
 
 // AsksAboutEffect reports whether a write asks if its key has what a transaction did to it.
 func (w *Write) AsksAboutEffect() bool { return w.GetSubject().GetTimestamp() != 0 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -324,4 +325,52 @@ func TestSalvageIsNotTakenAsDoneOnceAStoreIsMended(t *testing.T) {
 	dir = t.TempDir()
 	s.salvage(dir, "--yes")
 	s.holds(dir, want)
+}
+
+// The first range has the records of a span delete, which was one piece, and of a transfer that lists no keys. Only the last is in doubt.
+func TestNoRecordAnswersForKeysThatAnotherRangeMayHaveLost(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1, Settings: []string{"node.max-version=2"}})
+	wide, narrow := []string{"del-range", "k", "p", "--request-id", "wide"}, []string{"del-range", "k", "l", "--request-id", "narrow"}
+	s.ok("transfer", "a", "z", "1", "--request-id", "before")
+	intact, err := strconv.ParseInt(decode[struct{ Timestamp string }](s, "timestamp", "put", "b", "1").Timestamp, 10, 64)
+	must(t, err)
+	s.ok(wide...)
+	s.ok(narrow...)
+	s.ok("transfer", "a", "z", "1", "--request-id", "after")
+	s.ok("put", "b", "2", "--request-id", "put")
+	s.ok("range", "split", "m")
+	dir := t.TempDir()
+	s.salvage(dir, "--yes")
+	bucket, err := backup.Open(dir)
+	must(t, err)
+	manifest, err := backup.ReadManifest(t.Context(), bucket)
+	must(t, err)
+	manifest.Spans[1].Doubtful, manifest.Spans[1].Intact = true, intact
+	must(t, bucket.Delete(t.Context(), manifest.Name().File()))
+	must(t, backup.WriteManifest(t.Context(), bucket, manifest))
+
+	c, restored := startCluster(t, local.Config{Nodes: 1})
+	restored.restore(dir)
+	restored.ok("open")
+	app, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	must(t, err)
+	defer app.Close()
+	expect := func(key, id string, want client.RequestState) {
+		t.Helper()
+		if got, err := app.RequestStatus(t.Context(), []byte(key), client.RequestID(id)); err != nil || got.State != want {
+			t.Errorf("%s is %v, want %v: %v", id, got.State, want, err)
+		}
+	}
+	expect("", "before", client.RequestApplied)
+	expect("b", "put", client.RequestApplied)
+	expect("", "after", client.RequestUnknown)
+	expect("k", "wide", client.RequestUnknown)
+	restored.fails(4, "a salvage may have lost", wide...)
+	restored.mentions("deleted the span", narrow...)
+
+	restored.ok("doubt", "clear", "", "")
+	expect("", "after", client.RequestApplied)
+	expect("k", "wide", client.RequestApplied)
+	restored.mentions("deleted the span", wide...)
 }

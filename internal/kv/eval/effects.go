@@ -2,6 +2,7 @@ package eval
 
 import (
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 )
 
@@ -19,6 +20,38 @@ func leavesOut(record, key []byte) bool {
 		}
 	}
 	return true
+}
+
+// mayHaveChanged stands in for the effects of a request whose record lists none, and which changed no key outside a span.
+// A salvage may have kept the record and lost some of those changes, so it is nil unless a restore has brought the record.
+// No range has the history of that time, so each goes only by its doubt.
+func (a *attempt) mayHaveChanged(span keys.Span, ts int64) []byte {
+	if !a.proposed.Strict || ts == 0 || ts >= a.proposed.Restored {
+		return nil
+	}
+	e := steps.Effect{Extent: steps.Extent{Key: span.Start, End: append([]byte{}, span.End...)}, Did: steps.Deleted}
+	if len(e.Key) == 0 {
+		e.Key = keys.Next(nil)
+	}
+	if !e.Valid() { // it is empty
+		return nil
+	}
+	return steps.AppendEffect(nil, e)
+}
+
+// unprovedPiece returns what must be borne out before a repeat gets a piece's recorded answer, or nil. Its range may have split since.
+func (a *attempt) unprovedPiece(answer *seampb.Response) *seampb.RequestStatus {
+	piece := keys.Span{Start: a.w.Key, End: a.w.Mutation.End}.Intersect(keys.Span{End: answer.Resume})
+	if effects := a.mayHaveChanged(piece, answer.Timestamp); effects != nil {
+		return &seampb.RequestStatus{State: seampb.RequestStatus_APPLIED, Timestamp: answer.Timestamp, Effects: effects}
+	}
+	return nil
+}
+
+// isOfPiece reports whether a write's record is that of a span delete. See fingerprintOf.
+func isOfPiece(record []byte) bool {
+	fingerprint, _, _ := steps.OpenRecord(record)
+	return fingerprint>>63 == 1
 }
 
 // tellOfEffect says whether the range has some of the effects, and gives back the rest to be asked about:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -88,8 +89,8 @@ func (a *attempt) byRequestID(out *seampb.Response) error {
 		return err
 	case f == steps.Recorded:
 		err := a.answerWith(record, fingerprintOf(a.w), out)
-		if out != nil {
-			out.Replayed = a.deletesSpan()
+		if out != nil && a.deletesSpan() {
+			out.Replayed, out.Request = true, a.unprovedPiece(out)
 		}
 		return err
 	case f == steps.Forgotten:
@@ -180,11 +181,16 @@ func (a *attempt) tell(out *seampb.Response) error {
 	case err != nil:
 		return err
 	case f == steps.Recorded && len(a.w.RequestId) == 0:
-		out.Request, err = statusOfTransaction(record, a.w.Subject)
+		if out.Request, err = statusOfTransaction(record, a.w.Subject); err == nil && out.Request.Effects == nil {
+			out.Request.Effects = a.mayHaveChanged(keys.Span{}, out.Request.Timestamp)
+		}
 		return err
 	case f == steps.Recorded:
 		if out.Request, err = a.statusOfWrite(record); len(out.Request.GetResume()) > 0 && !a.doubtsPiece(record) {
 			out.Resume = out.Request.Resume // a repeat may go on there without sending this piece
+		}
+		if err == nil && isOfPiece(record) { // a last piece's does not say where it ended
+			out.Request.Effects = a.mayHaveChanged(keys.Span{Start: a.w.Key, End: out.Request.Resume}, out.Request.Timestamp)
 		}
 		return err
 	case spilled:

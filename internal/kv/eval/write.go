@@ -24,6 +24,8 @@ type Proposal struct {
 	Strict bool
 	// Applied is this replica's monotonic clock. Locks note it, and no outcome depends on it.
 	Applied time.Duration
+	// Restored is later than all that a restore has loaded, or 0. Only responses depend on it.
+	Restored int64
 	// Item, unless it is nil, is memory for the response's.
 	Item *seampb.Item
 }

@@ -170,7 +170,7 @@ func (s *Server) submitSpanDelete(req room.Request, t *ticket) {
 	w, one := req.Write, []room.Request{req}
 	asked := systemapi.Deletes{Call: cmp.Or(req.PartOf.GetId(), w.Nonce), Spans: []keys.Span{{Start: w.Key, End: w.Mutation.GetEnd()}}}
 	settle, err := s.cfg.Audit().AuditDeletes(req.Actor, asked)
-	to := &audited{t, asked, settle}
+	to := &audited{&proved{ticket: t, admin: req.Admin, repeat: true}, asked, settle}
 	if err != nil {
 		s.refuse(one, to, seampb.Error_UNAVAILABLE, err.Error())
 	} else if !s.withStore(func(st Store) { st.Submit(one, to) }) {
@@ -179,7 +179,7 @@ func (s *Server) submitSpanDelete(req room.Request, t *ticket) {
 }
 
 type audited struct {
-	*ticket
+	*proved
 	deletes systemapi.Deletes
 	record  func(systemapi.Deletes)
 }
@@ -193,7 +193,7 @@ func (a *audited) Respond(resp *seampb.Response) {
 		a.deletes.Spans = nil
 	}
 	a.record(a.deletes)
-	a.ticket.Respond(resp)
+	a.proved.Respond(resp)
 }
 
 // RespondAll keeps the ticket's own from passing the trail by.

@@ -97,6 +97,7 @@ func (m *Machine) Apply(b *mvcc.Batch, s *Scratch, e *Entry) (Result, error) {
 
 func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, error) {
 	proposed := eval.Proposal{At: e.Writes.Proposed, Latest: e.Writes.Latest, Spills: e.Writes.Spills, NamesFull: e.Writes.NamesFull, Strict: e.Writes.Strict, Applied: e.Now}
+	proposed.Restored = m.State.Restoration.GetCleared()
 	result, handled, done := Result{Fates: s.fates[:0]}, m.Data.Handled, 0
 	for _, w := range e.Writes.Writes {
 		if w.Step.Unlocks() && m.span.Contains(w.Key) && m.State.Takes(w) {
