@@ -386,6 +386,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A salvage could lend a log to a node that would not apply it](bugs/bug-log-lent-to-an-old-node.md) | |
 | [Backups kept a wrong value after its replica was mended](bugs/bug-backups-keep-a-mended-wrong-value.md) | |
 | [Backups kept a wrong value after its replica was replaced unchecked](bugs/bug-backups-keep-a-replaced-wrong-value.md) | |
+| [After a salvage, a record answered for keys that another range had lost](bugs/bug-record-answered-for-lost-keys.md) | |
 | [Copies of a cluster added their old state to its backups](bugs/bug-copies-back-up-to-the-real-place.md) | |
 | [One wrong clock pruned all backups but the last](bugs/bug-prune-by-a-wrong-clock.md) | |
 | [A new mount never cured the backups](bugs/bug-remount-never-cures-backups.md) | |
