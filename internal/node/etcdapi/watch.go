@@ -53,9 +53,9 @@ type Watches struct {
 	unfinished atomic.Int64
 	// presents has presentsAtOnce places. turn has one, for the reader that may finish a large revision.
 	presents, turn *semaphore.Weighted
-	// sendingLarge has a place for each revision that may be read while it is sent, and awaitingLarge has those in line, under mu.
+	// sendingLarge has a place for each revision that may be read while it is sent, and awaitingLarge counts those in line.
 	sendingLarge  *semaphore.Weighted
-	awaitingLarge []int64
+	awaitingLarge atomic.Int64
 
 	// mu guards all streams, watches and readers. Nothing waits while it is held.
 	mu      sync.Mutex

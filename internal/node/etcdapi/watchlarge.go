@@ -30,50 +30,33 @@ const largeBytes = 2 * fragmentBytes
 // Such revisions may together take one part in largeShare of the largest response. Any more could leave their feeds no room.
 const largeShare = 6
 
-var errHoldsUp = status.Error(codes.Unavailable, "seam: the client reads a large revision too slowly, and others wait")
+var errHoldsUp = status.Error(codes.Unavailable, "seam: the client is not reading a large revision, and others wait")
 
-// awaitLarge returns once the stream may send one. It loses its place if others wait while its client reads nothing (see sendPart),
-// or if a later revision waits once it has had a quarter of the history's time. Those of one revision would only oust each other.
-func (st *watchStream) awaitLarge(revision int64) (leave func(), _ error) {
+// awaitLarge returns once the stream may send one. It loses its place if others wait while its client reads nothing: see sendPart.
+func (st *watchStream) awaitLarge() (leave func(), _ error) {
 	s := st.s
-	s.mu.Lock()
-	s.awaitingLarge = append(s.awaitingLarge, revision)
-	s.mu.Unlock()
-	err := s.sendingLarge.Acquire(st.ctx, 1)
-	s.mu.Lock()
-	i := slices.Index(s.awaitingLarge, revision)
-	s.awaitingLarge = slices.Delete(s.awaitingLarge, i, i+1)
-	s.mu.Unlock()
-	if err != nil {
+	s.awaitingLarge.Add(1)
+	defer s.awaitingLarge.Add(-1)
+	if err := s.sendingLarge.Acquire(st.ctx, 1); err != nil {
 		return nil, err
 	}
 	st.account.Charge(largeBytes)
-	sent := st.giveWay(s.node.History.Kept()/4, revision)
 	return func() {
-		sent()
 		st.account.Release(largeBytes)
 		s.sendingLarge.Release(1)
 	}, nil
 }
 
-// giveWay looks at intervals whether a revision after some other waits, and then ends the stream.
-func (st *watchStream) giveWay(every time.Duration, after int64) (stop func()) {
-	ctx, stop := context.WithCancel(st.ctx)
+func (st *watchStream) sendPart(send func() error) error {
+	ctx, sent := context.WithCancel(st.ctx)
+	defer sent()
 	go func() {
-		for sleep.For(ctx, max(every, leaveAfter)) {
-			st.s.mu.Lock()
-			waits := slices.ContainsFunc(st.s.awaitingLarge, func(revision int64) bool { return revision > after })
-			st.s.mu.Unlock()
-			if waits {
+		for sleep.For(ctx, leaveAfter) {
+			if st.s.awaitingLarge.Load() > 0 {
 				st.end(errHoldsUp)
 			}
 		}
 	}()
-	return stop
-}
-
-func (st *watchStream) sendPart(send func() error) error {
-	defer st.giveWay(leaveAfter, 0)()
 	return send()
 }
 
@@ -104,7 +87,7 @@ func (s *Watches) passLarge(r *reader, events []event) {
 // sendLarge sends a watch its events of a revision. The cursor is past that already, so any failure must end the stream.
 func (w *watch) sendLarge(revision int64) error {
 	st := w.stream
-	leave, err := st.awaitLarge(revision)
+	leave, err := st.awaitLarge()
 	if err != nil {
 		return err
 	}

@@ -96,22 +96,3 @@ func TestIdleWatchesAreToldWhereToResumeBeforeALargeRevision(t *testing.T) {
 		}
 	})
 }
-
-func TestSlowReaderGivesWayToALaterLargeRevision(t *testing.T) {
-	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
-		for f.watches.sendingLarge.TryAcquire(1) {
-		}
-		f.watches.sendingLarge.Release(1)
-		slow, quick, r := f.beginLarge(), f.dial(), watchOf("A", "Z", 0)
-		r.Fragment = true
-		quick.create(r)
-		f.write(1<<20, strings.Split("ABCDEFG", "")...)
-		for range 8 {
-			slow.within(time.Second)
-			if quick.within(leaveAfter/2) != nil {
-				return
-			}
-		}
-		t.Error("the later revision still waits")
-	})
-}
