@@ -23,6 +23,9 @@ func roundUp(timestamp, step int64) int64 { return (timestamp + step - 1) / step
 // Round returns the first timestamp, from another on, that a double holds exactly. It is not provisional.
 func Round(timestamp int64) int64 { return roundUp(timestamp, exactStep) }
 
+// Printable returns the last timestamp, up to another, that a double prints as it read it.
+func Printable(timestamp int64) int64 { return timestamp - max(timestamp, 0)%printedStep }
+
 // CommitAt returns the timestamp of a write that may commit from earliest on, when the clock shows now.
 // It never falls as earliest rises.
 func CommitAt(earliest, now int64) int64 {

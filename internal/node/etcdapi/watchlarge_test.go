@@ -85,13 +85,13 @@ func TestIdleWatchesAreToldWhereToResumeBeforeALargeRevision(t *testing.T) {
 		r.Fragment = true
 		s.create(r)
 		s.create(watchOf("zz", "", 0))
-		time.Sleep(allHistory{}.Kept())
+		time.Sleep(allHistory{}.Kept() + 32*time.Microsecond - 1) // the revision is round, as a range's are
 		large := f.write(1<<20, strings.Split("abcdefg", "")...)
 		var told [2]int64
 		for resp := s.next(); len(resp.Events) == 0; resp = s.next() {
 			told[resp.WatchId] = resp.Header.Revision
 		}
-		if min(told[0], told[1]) < large-int64(time.Second) || told[0] >= large {
+		if min(told[0], told[1]) < large-int64(time.Second) || float64(told[0]) >= float64(large) { // scripts keep them in doubles
 			t.Errorf("if revision %d failed, they would resume after %d", large, told)
 		}
 	})

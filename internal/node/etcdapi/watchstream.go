@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 )
 
@@ -148,9 +149,9 @@ func (st *watchStream) resume() {
 	st.paused = slices.Delete(st.paused, 0, st.resuming)
 }
 
-// tellProgress runs under mu.
+// tellProgress runs under mu. The cursor may be just before a revision, which a script would print in its place.
 func (w *watch) tellProgress() {
-	w.told = w.cursor
+	w.told = max(w.told, seampb.Printable(w.cursor))
 	w.stream.post(&pb.WatchResponse{Header: w.stream.s.node.header(w.told), WatchId: w.id})
 }
 
@@ -164,15 +165,18 @@ func (st *watchStream) answerProgress() {
 		}
 		reached, told = min(reached, w.cursor), max(told, w.told)
 	}
+	target := st.asked[0]
 	st.asked = st.asked[1:]
 	together := len(st.watches) > 0 && told <= reached
 	if together {
+		reached = max(told, target, seampb.Printable(reached))
 		st.post(&pb.WatchResponse{Header: st.s.node.header(reached), WatchId: noWatch})
 	}
 	for _, w := range st.watches {
 		if together {
 			w.told = reached
 		} else {
+			w.told = max(w.told, target)
 			w.tellProgress()
 		}
 	}
