@@ -15,15 +15,19 @@ import (
 // A parser reads the fields of a request, and keeps the first mistake. Every key passes through it, and is
 // checked against the caller's certificate, since the node's own client may do anything.
 type parser struct {
-	grant  *certs.Grant
-	writes bool
-	err    error
+	grant   *certs.Grant
+	writes  bool
+	repeats bool
+	err     error
 }
+
+// repeatsKey is in the context of a caller whose library sends a POST again if its answer is lost, even on a new connection.
+type repeatsKey struct{}
 
 func forReading(ctx context.Context) *parser { return &parser{grant: certs.GrantIn(ctx)} }
 
 func forWriting(ctx context.Context) *parser {
-	p := &parser{grant: certs.GrantIn(ctx), writes: true}
+	p := &parser{grant: certs.GrantIn(ctx), writes: true, repeats: ctx.Value(repeatsKey{}) != nil}
 	if err := p.grant.AwaitJudgment(ctx); err != nil {
 		p.err = fail(apipb.Error_UNAVAILABLE, "%v", err)
 	}
@@ -99,6 +103,8 @@ func (p *parser) requestID(id *string, date int64) client.WriteOption {
 		p.refuse("request_date: %v", err)
 	case date > 0 && id == nil:
 		p.refuse("request_date needs a request_id")
+	case id == nil && p.repeats:
+		p.refuse("give this write a request_id: Java's HttpURLConnection and wget send it again if the answer is lost, and it would apply twice")
 	case id == nil:
 	case *id == "": // as from a variable that was never set, and the caller will go on to retry
 		p.refuse("request_id is empty: give one, or leave the field out")
