@@ -20,4 +20,4 @@
 // to retry in any case, even from another process, name the write with [RequestID].
 package client
 
-//go:generate go run ../scripts/genclient -o client.go
+//go:generate go run ../scripts/genclient

@@ -1,6 +1,7 @@
 package architecture
 
 import (
+	"maps"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -20,9 +21,19 @@ func goCommand(t *testing.T, args ...string) string {
 
 func TestPublicClientIsUpToDate(t *testing.T) {
 	read(t, "../../../client/names.txt")
-	fresh := filepath.Join(t.TempDir(), "client.go")
-	if goCommand(t, "run", "../scripts/genclient", "-o", fresh); read(t, fresh) != read(t, "../../../client/client.go") {
-		t.Error("client/client.go is out of date: run go generate ./client")
+	generated := func(dir string) map[string]string {
+		files := map[string]string{}
+		names, _ := filepath.Glob(filepath.Join(dir, "*.go"))
+		for _, name := range names {
+			if text := read(t, name); strings.HasPrefix(text, "// Code generated") {
+				files[filepath.Base(name)] = text
+			}
+		}
+		return files
+	}
+	fresh := t.TempDir()
+	if goCommand(t, "run", "../scripts/genclient", "-o", fresh); !maps.Equal(generated(fresh), generated("../../../client")) {
+		t.Error("package client is out of date: run go generate ./client")
 	}
 }
 
