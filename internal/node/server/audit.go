@@ -50,11 +50,13 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 		return handler(ctx, req)
 	}
 	audit, detail, subject, cancel := s.cfg.Audit(), summary(req), name, false
+	var process uint64
 	var begun codes.Code   // is that of a failure which comes once the action has taken effect
 	var halfway codes.Code // is that of one after which gossip or a restart may finish it
 	switch req := req.(type) {
 	case *seampb.DrainRequest:
 		detail, cancel = strings.TrimSpace(audit.Addr()+" "+detail), req.Cancel
+		process = uint64(s.epoch.UnixNano()) // a restart ends a drain, so the next is another occasion
 	case *seampb.RemoveRequest:
 		subject, cancel, halfway = fmt.Sprint(name, req.Store), req.Cancel, codes.Internal
 	case *seampb.InitRequest:
@@ -78,7 +80,7 @@ func (s *Server) act(ctx context.Context, name string, req proto.Message, handle
 	}
 	resp, err := handler(ctx, req)
 	if err == nil || status.Code(err) == begun {
-		action.Done(audit.Occasion(subject, cancel))
+		action.Done(process + audit.Occasion(subject, cancel))
 	} else if status.Code(err) == halfway {
 		action.Doubt()
 	}

@@ -34,6 +34,7 @@ func (s *Service) Audit(trail Trail, by *seampb.Actor, action, detail string, oc
 // Witness is Audit for an action of which a command tells many nodes beforehand. It waits a moment for this one's disk, and for no other.
 func (s *Service) Witness(ctx context.Context, by *seampb.Actor, action, detail string, occasion uint64) {
 	s.Audit(Admin, by, action, detail, occasion)
+	s.log("admin action", s.entry(by, action, detail))
 	s.unwritten.mu.Lock()
 	own := s.unwritten.saveSoon()
 	s.unwritten.mu.Unlock()

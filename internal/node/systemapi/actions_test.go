@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -103,5 +104,16 @@ func TestCallerThatFindsNoRoomIsRefusedUntilTheOthersAreWritten(t *testing.T) {
 	}
 	if err := s.Flush(t.Context()); err != nil || len(first.records) != callers || refusals != 1 {
 		t.Errorf("the trail has %d entries after %d refusals: %v", len(first.records), refusals, err)
+	}
+}
+
+func TestLogHasTheEntryThatANodeWitnesses(t *testing.T) {
+	var log strings.Builder
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	s := New(Config{FS: vfs.NewMem(), Logger: slog.New(slog.NewTextHandler(&log, nil)), Store: func() (Store, error) { return new(soleVoter), nil }})
+	s.Witness(ctx, &seampb.Actor{Name: "ann"}, "check removal", "store 7", 0)
+	if !strings.Contains(log.String(), `action="check removal" request="store 7" by=ann`) {
+		t.Errorf("the log has %q", log.String())
 	}
 }

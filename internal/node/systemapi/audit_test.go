@@ -2,6 +2,7 @@ package systemapi_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -126,6 +127,21 @@ func TestTrailHasEachActionOnceAndNoRepeat(t *testing.T) {
 	} {
 		if counts[line] != want {
 			t.Errorf("the trail should have %s %d times: %v", line, want, counts)
+		}
+	}
+}
+
+func TestTrailHasADrainAfterEachRestart(t *testing.T) {
+	t.Parallel()
+	c, ctx := testcluster.Start(t, testcluster.Config{Nodes: 1}), t.Context()
+	for drains := 1; drains <= 2; drains++ {
+		c.Kill(0)
+		c.Restart(0)
+		c.WaitHealthy()
+		must(c.Admin(0).Drain(ctx, &seampb.DrainRequest{}))
+		entries := must(seampb.NewSystemClient(c.Conn(0)).AuditTrail(ctx, &seampb.AuditTrailRequest{})).Entries
+		if entries = slices.DeleteFunc(entries, func(e *seampb.AuditEntry) bool { return e.Action != "drain" }); len(entries) != drains {
+			t.Fatalf("after %d drains, the trail has %v", drains, entries)
 		}
 	}
 }
