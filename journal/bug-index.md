@@ -552,6 +552,9 @@ Some of these were limits that the manual or the journal had admitted.
 | [A connection's reader went on after it was relieved](bugs/bug-relieved-reader-read-on.md) | |
 | [A store was set aside though its damaged peers could not read its keys](bugs/bug-set-aside-beside-damaged-peers.md) | |
 | [Slow watchers kept every turn at a large revision](bugs/bug-slow-watchers-hold-the-turns.md) | `slow-watchers-hold-the-turns` |
+| [Progress just before a large revision was printed as that revision](bugs/bug-progress-rounded-up.md) | |
+| [Java's `HttpURLConnection` and wget paid twice](bugs/bug-java-and-wget-paid-twice.md) | under another `User-Agent` |
+| [The trail lacked a drain after a restart, and the logs lacked `check removal`](bugs/bug-drain-after-a-restart-unaudited.md) | |
 | [Repeats by new clients do not finish a wide span delete](bugs/bug-span-delete-by-new-clients.md) | `span-delete-by-new-clients` |
 | [Spans that ended in a lost range held up its healthy neighbor](bugs/bug-span-into-a-lost-range.md) | |
 | [A slow voter fell behind a range that kept splitting](bugs/bug-splits-outrun-a-slow-voter.md) | |
