@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +19,6 @@ import (
 const (
 	comparisonsAtOnce = 4
 	compareEvery      = 100 * time.Millisecond
-	compareWithin     = time.Minute
 	// A comparison that has shown a difference is repeated after differenceRests.
 	differenceRests = 2 * time.Second
 	// Once none has ended for comparePatience, those that are left keep the node from its other ranges no longer.
@@ -69,36 +69,29 @@ func (in *instance) compareInherited() {
 	}
 }
 
-// compare reports whether another voter has a replica's values, or else one that has others, if any has answered.
+// compare reports whether another voter holds the same as a replica, or else one that does not, if any has answered.
 func (in *instance) compare(nodes *admin.Client, route *seampb.Route) (same bool, differs uint64) {
 	d := route.Range
 	others := slices.DeleteFunc(d.Voters(), func(store uint64) bool { return store == in.id })
 	if len(others) == 0 {
 		return true, 0
+	} else if route.Leader == 0 {
+		return false, 0
 	}
-	digest := func(addr string, read *seampb.Read) *seampb.Response {
-		ctx, cancel := context.WithTimeout(in.ctx, compareWithin)
-		defer cancel()
-		read.Key, read.End, read.Shape = d.Start, d.End, seampb.Read_DIGEST
-		if resp, err := nodes.Read(ctx, addr, read); err == nil && len(resp.Resume) == 0 {
-			return resp
-		}
-		return nil
-	}
-	own := digest(in.n.addr, &seampb.Read{Mode: seampb.Read_RECENT})
-	// An idle follower refuses until its leader has committed an entry, and is then recent only for a second.
-	for pause := compareEvery / 4; own == nil && route.Leader != 0 && pause < time.Second && sleep.For(in.ctx, pause); pause *= 2 {
-		own = digest(in.n.addr, &seampb.Read{Mode: seampb.Read_RECENT})
+	own, err := nodes.ReadPatiently(in.ctx, in.n.addr, &seampb.Read{Key: d.Start, End: d.End, Mode: seampb.Read_RECENT, Shape: seampb.Read_BOUNDS, Describe: true})
+	if err != nil || !own.Replica.Route.Range.Span().Covers(d.Span()) {
+		return false, 0
 	}
 	for _, store := range others {
-		if addr := in.liveAddr(store); own == nil || addr == "" {
+		if addr := in.liveAddr(store); addr == "" {
 			continue
-		} else if theirs := digest(addr, &seampb.Read{Mode: seampb.Read_AT, Timestamp: own.Timestamp, Confirmed: true}); theirs == nil {
-			continue
-		} else if theirs.Count == own.Count && theirs.Digest == own.Digest {
+		} else if err := nodes.Match(in.ctx, in.n.addr, addr, own.Replica); err == nil {
 			return true, 0
+		} else if errors.Is(err, admin.ErrDiffers) {
+			differs = store
+		} else {
+			in.n.cfg.Logger.Debug("a replica could not be compared with a peer's", "range", d.Id, "peer", store, "err", err)
 		}
-		differs = store
 	}
 	return false, differs
 }

@@ -281,7 +281,8 @@ func (r *Reader) withholds(v *lifecycle.View, request *seampb.Request) bool {
 	} else if w := request.Write; w != nil {
 		return w.Kind() != seampb.LoadWrite && !rangestate.Finishes(w.Step)
 	}
-	return request.Read != nil && !answersInDispute(request.Read)
+	compares := request.Admin && request.Read.GetThorough() && request.Read.Shape == seampb.Read_CHANGES
+	return request.Read != nil && !answersInDispute(request.Read) && !compares
 }
 
 const whyDisputed = "its replicas hold different data, and nothing shows which is right"
