@@ -97,12 +97,23 @@ func (ctl *Controller) sawDifference() bool {
 	return len(ctl.differing) > 0 || len(ctl.state().Differing) > 0
 }
 
+// HasUnloggedDifference reports whether only the leader may know of one.
+func (ctl *Controller) HasUnloggedDifference() bool { return len(ctl.differing) > 0 }
+
+// setDiffering takes effect on reads at once.
+func (ctl *Controller) setDiffering(pair []*wire.Party) {
+	if len(pair)+len(ctl.differing) > 0 {
+		ctl.differing = pair
+		ctl.replica.Publish()
+	}
+}
+
 // seekVerdict reports whether one is owed. Any other change to the range would spoil it.
 func (ctl *Controller) seekVerdict() bool {
 	s := ctl.state()
 	left := func(p *wire.Party) bool { return !slices.Contains(s.Range.Voters(), p.Store) }
 	if len(s.Differing) > 0 || s.UnderVerdict() || slices.ContainsFunc(ctl.differing, left) {
-		ctl.differing = nil
+		ctl.setDiffering(nil)
 	}
 	if !ctl.sawDifference() || s.Range.Joint() {
 		return false
@@ -164,7 +175,8 @@ func (ctl *Controller) TakeDifference(other *seampb.Member) (logged bool) {
 		return true
 	}
 	if !ctl.sawDifference() {
-		ctl.differing, ctl.check = rangestate.Opposed(ctl.desc().OnStore(ctl.env.Store), other), nil
+		ctl.check = nil
+		ctl.setDiffering(rangestate.Opposed(ctl.desc().OnStore(ctl.env.Store), other))
 		ctl.ReconcileIn(0)
 	}
 	return false
@@ -211,7 +223,8 @@ func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 	}
 	for _, m := range desc.Members {
 		if other := c.answers[m.Store]; other != nil && !answer.Missed && other.Sum != answer.Sum && !ctl.state().Disputed && !ctl.sawDifference() {
-			ctl.differing, ctl.meter.checkAt = rangestate.Opposed(m, desc.OnStore(store)), ctl.clock.Now()
+			ctl.setDiffering(rangestate.Opposed(m, desc.OnStore(store)))
+			ctl.meter.checkAt = ctl.clock.Now()
 			c.until = min(c.until, ctl.clock.Now()+tieTimeout)
 		}
 	}
@@ -244,7 +257,7 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 	}
 	ctl.keptBy = nil
 	if ctl.propose(verdict) {
-		ctl.differing = nil
+		ctl.setDiffering(nil)
 	}
 	ctl.meter.checkAt = ctl.clock.Now() // in case the entry comes to nothing
 	return true

@@ -83,6 +83,8 @@ type Range interface {
 	FlushWrites()
 	RetryCalls()
 	CollectIfObsolete()
+	// Publish renews the view that reads go by.
+	Publish()
 }
 
 // Host is the leader's store.

@@ -151,7 +151,8 @@ func (ctl *Controller) TakeObjection(store uint64) {
 	ctl.env.Counters.Disagreements.Add(1)
 	ctl.logger().Error("replicas hold different data, so one has refused a snapshot", "store", store)
 	if ctl.objector = store; !ctl.sawDifference() {
-		ctl.differing, ctl.check = rangestate.Objection(own, other), nil
+		ctl.check = nil
+		ctl.setDiffering(rangestate.Objection(own, other))
 	}
 	ctl.ReconcileIn(0)
 }

@@ -27,9 +27,17 @@ func (s State) HasDiverged(replica uint64) bool { return slices.Contains(s.GetDi
 // Doubts reports whether a replica's data is wrong, or may be.
 func (s State) Doubts(replica uint64) bool { return s.GetDisputed() || s.HasDiverged(replica) }
 
-// Contested reports whether the range is disputed, or an objection awaits its verdict. It serves nothing meanwhile.
-func (s State) Contested() bool {
+// Stopped reports whether the range is disputed, or an objection awaits its verdict. It serves nothing meanwhile.
+func (s State) Stopped() bool {
 	return s.GetDisputed() || len(s.GetDiffering()) == 2 && s.Differing[1].Opinion == objecting
+}
+
+// Contested reports whether the range is disputed, or any difference awaits its verdict.
+func (s State) Contested() bool { return s.GetDisputed() || len(s.GetDiffering()) > 0 }
+
+// Contests reports whether a change says that a replica's data may be wrong.
+func Contests(c *wire.Change, replica uint64) bool {
+	return len(c.Differing) > 0 || c.Dispute == wire.Change_OPEN || slices.Contains(c.Diverged, replica)
 }
 
 // UnderVerdict reports whether the log doubts any replica.

@@ -21,6 +21,7 @@ func (c forController) SizeStale() bool         { return c.r.machine.SizeStale()
 func (c forController) SplitsAsked() [][]byte   { return c.r.requests.SplitsAsked() }
 func (c forController) RefuseMerges(why string) { c.r.requests.RefuseMerges(why) }
 func (c forController) HasRoomToSplit() bool    { return c.r.requests.HasRoomToSplit() }
+func (c forController) Publish()                { c.r.publish() }
 func (c forController) RetryCalls()             { c.r.requests.Unpark() }
 func (c forController) CollectIfObsolete()      { c.r.collectIfObsolete() }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -44,7 +45,7 @@ func (r *Replica) publishApplied(v *lifecycle.View) {
 	switch {
 	case d.GCThreshold != v.GCThreshold, d.Recall() != v.Recall:
 		r.restrictHistory()
-	case r.changed, v.LoggedMemberChanges > 0, v.State != r.gate.State(), v.RangeState != r.machine.State, v.Serving != r.raft.Serving(),
+	case r.changed, v.Contested, v.LoggedMemberChanges > 0, v.State != r.gate.State(), v.RangeState != r.machine.State, v.Serving != r.raft.Serving(),
 		v.Locks != d.Locks, !v.Tombstones.Same(d.Tombstones):
 		r.publish()
 	default:
@@ -83,7 +84,7 @@ func (r *Replica) newView() *lifecycle.View {
 	v.Advance(r.progress())
 	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()
 	v.PassedOver, v.SplitOff = r.raft.Followed()
-	v.Unrecorded = r.raft.Unrecorded()
+	v.Unrecorded, v.Contested = r.raft.Unrecorded(), r.contested()
 	if v.LoggedMemberChanges = r.raft.LoggedMemberChanges(); v.LoggedMemberChanges > 0 {
 		v.LoggedRange = r.raft.LoggedRange()
 	}
@@ -93,6 +94,15 @@ func (r *Replica) newView() *lifecycle.View {
 		v.Serving = r.raft.Serving()
 	}
 	return v
+}
+
+// contested does not wait for an entry to commit, since a leader can answer reads without that.
+func (r *Replica) contested() bool {
+	contested := r.machine.State.Contested() || r.leading != nil && r.leading.HasUnloggedDifference()
+	for c := range r.raft.LoggedChanges() {
+		contested = contested || rangestate.Contests(c, r.raft.ID())
+	}
+	return contested
 }
 
 // pin opens the replica's data for a background job. The worker is the only one

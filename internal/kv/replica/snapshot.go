@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
@@ -53,6 +55,18 @@ func (r *Replica) CompareWith(h *wire.SnapshotHeader, c *mvcc.Comparison) {
 		return
 	}
 	c.Include(data, r.machine.Complete(), r.machine.ComparableRequests())
+}
+
+// NoteObjection is told that the store's data has contradicted a snapshot. Call it on the worker.
+func (r *Replica) NoteObjection(h *wire.SnapshotHeader) {
+	for _, store := range h.Sources {
+		r.checker.NoteObjection(store)
+	}
+}
+
+// HasContradicted reports whether a snapshot's data comes from a store that it has objected to. It may be called from anywhere.
+func (r *Replica) HasContradicted(h *wire.SnapshotHeader) bool {
+	return slices.ContainsFunc(r.checker.Contradicted(), func(store uint64) bool { return slices.Contains(h.Sources, store) })
 }
 
 // SnapshotContradicted is told that a store has refused a snapshot, as its own data differs. Call it on the worker.

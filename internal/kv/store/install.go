@@ -10,6 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
@@ -60,12 +61,19 @@ func (s installer) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, don
 	})
 }
 
+// Compares holds to an objection that the sender may have forgotten. After a verdict, the log says whose data counts.
+func (s installer) Compares(h *wire.SnapshotHeader) bool {
+	state := rangestate.State{RangeState: h.RangeState}
+	return h.Compare || !state.UnderVerdict() && slices.Contains(state.Range.Voters(), s.env.Store) &&
+		slices.ContainsFunc(s.index.overlapping(state.Range.Span()), func(held holding) bool { return held.Value.HasContradicted(h) })
+}
+
 func (s installer) Witness(h *wire.SnapshotHeader, pinned func(transfer.Witness)) {
 	w := s.workerOf(h.RangeState.Range.Id)
 	w.Post(func() {
 		w.exclusively(func() error {
 			attachment, err := apply.DecodeAttachment(h.Attachment)
-			found := witness{attachment.Comparison(h), s.Store}
+			found := witness{attachment.Comparison(h), s.Store, h}
 			if err == nil { // or it will not be installed
 				for _, held := range s.index.overlapping(h.RangeState.Range.Span()) {
 					held.Value.CompareWith(h, found.Comparison)
@@ -80,12 +88,16 @@ func (s installer) Witness(h *wire.SnapshotHeader, pinned func(transfer.Witness)
 // witness holds a snapshot against each replica that it overlaps (R22). Data that cannot be read says nothing against it.
 type witness struct {
 	*mvcc.Comparison
-	store *Store
+	store  *Store
+	header *wire.SnapshotHeader
 }
 
 func (w witness) Add(chunk []byte) error {
 	if err := w.Comparison.Add(chunk); errors.Is(err, mvcc.ErrDiffers) {
 		w.store.env.Logger.Error("a snapshot is refused, as it contradicts this store's data", "error", err)
+		for _, held := range w.store.index.overlapping(w.header.RangeState.Range.Span()) {
+			w.store.visit([]*replica.Replica{held.Value}, func(r *replica.Replica) { r.NoteObjection(w.header) })
+		}
 		return err
 	} else if err != nil {
 		w.store.readFailed(err)

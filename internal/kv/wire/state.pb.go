@@ -989,8 +989,10 @@ func (x *Progress) GetVacantAt() int64 {
 // Lineage lists the stores that a replica's data has been copied from, since a
 // consistency check last found all the replicas alike.
 type Lineage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sources       []uint64               `protobuf:"varint,1,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sources []uint64               `protobuf:"varint,1,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	// The stores whose snapshots this data has contradicted.
+	Contradicted  []uint64 `protobuf:"varint,2,rep,packed,name=contradicted,proto3" json:"contradicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1030,13 @@ func (*Lineage) Descriptor() ([]byte, []int) {
 func (x *Lineage) GetSources() []uint64 {
 	if x != nil {
 		return x.Sources
+	}
+	return nil
+}
+
+func (x *Lineage) GetContradicted() []uint64 {
+	if x != nil {
+		return x.Contradicted
 	}
 	return nil
 }
@@ -2308,9 +2317,10 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\adivided\x18) \x01(\bR\adivided\x12#\n" +
 	"\rdeleted_bytes\x18* \x01(\x03R\fdeletedBytes\x12#\n" +
 	"\rdeleted_since\x18+ \x01(\x10R\fdeletedSince\x12\x1b\n" +
-	"\tvacant_at\x18, \x01(\x10R\bvacantAtJ\x04\b?\x10@J\x04\bD\x10EJ\x04\bE\x10F\"#\n" +
+	"\tvacant_at\x18, \x01(\x10R\bvacantAtJ\x04\b?\x10@J\x04\bD\x10EJ\x04\bE\x10F\"G\n" +
 	"\aLineage\x12\x18\n" +
-	"\asources\x18\x01 \x03(\x04R\asources\"W\n" +
+	"\asources\x18\x01 \x03(\x04R\asources\x12\"\n" +
+	"\fcontradicted\x18\x02 \x03(\x04R\fcontradicted\"W\n" +
 	"\x10ReplicaTombstone\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12)\n" +
 	"\x05proof\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05proof\"x\n" +

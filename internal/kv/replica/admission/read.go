@@ -70,7 +70,7 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 	if c.ofRange == r.rangeID && c.term == v.Term {
 		committed, now = c.index, c.arrival(now)
 	}
-	if read.Fix != nil && !sealed(v, read) || v.RangeState.Contested() && !answersInDispute(read) {
+	if read.Fix != nil && !sealed(v, read) || v.Contested && !answersInDispute(read) {
 		return Reading{}, true, nil
 	}
 	if v.RangeState.WhyClosed(c.Request) != "" || r.withholds(v, c.Request) {

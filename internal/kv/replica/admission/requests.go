@@ -267,10 +267,21 @@ func answersInDispute(read *seampb.Read) bool {
 	return read.Shape == seampb.Read_DIGEST || read.Shape == seampb.Read_BOUNDS && read.Fix == nil
 }
 
-// disputes reports whether a dispute keeps the range from serving a request.
+// disputes reports whether a difference between replicas keeps the range from serving a request.
 func (q *Queue) disputes(request *seampb.Request) bool {
-	return q.machine.State.Contested() &&
-		(request.Read != nil && !answersInDispute(request.Read) || request.Write != nil)
+	stopped := q.machine.State.Stopped()
+	if !stopped && !q.gate.View().Contested {
+		return false
+	} else if request.Write != nil {
+		return stopped || !answersBlindly(request.Write)
+	}
+	return request.Read != nil && !answersInDispute(request.Read)
+}
+
+// answersBlindly reports whether a write gets the same answer whatever a replica holds.
+func answersBlindly(w *seampb.Write) bool {
+	m := w.Mutation
+	return w.Kind() == seampb.MutationWrite && m.Kind == seampb.Mutation_PUT && len(m.Conditions) == 0 && !w.WantPrevious && !w.Replay && len(w.RequestId) == 0
 }
 
 // withholds reports whether a request must wait until the replica has been compared with a peer.

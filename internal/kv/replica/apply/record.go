@@ -156,18 +156,18 @@ func (m *Machine) Load(engine *mvcc.Engine, state rangestate.State, now time.Dur
 	return rangestate.Position{Index: progress.Index, Term: progress.Term}, err
 }
 
-// SaveSources writes which stores a replica's data was copied from (R22). That is kept beside its other records, but is not replicated.
-func SaveSources(w MetaWriter, rangeID uint64, sources []uint64) {
-	if key := recordKey(sourcesRecord, rangeID); len(sources) == 0 {
+// SaveLineage writes which stores a replica's data was copied from, and which it has contradicted (R22).
+// That is kept beside its other records, but is not replicated.
+func SaveLineage(w MetaWriter, rangeID uint64, l *wire.Lineage) {
+	if key := recordKey(sourcesRecord, rangeID); l.SizeVT() == 0 {
 		w.DeleteMeta(key)
 	} else {
-		w.SetMeta(key, wire.Encode(&wire.Lineage{Sources: sources}))
+		w.SetMeta(key, wire.Encode(l))
 	}
 }
 
-// LoadSources returns what SaveSources wrote.
-func LoadSources(engine *mvcc.Engine, rangeID uint64) ([]uint64, error) {
-	var record wire.Lineage
-	err := readRecord(engine, sourcesRecord, rangeID, record.UnmarshalVT)
-	return record.Sources, err
+// LoadLineage returns what SaveLineage wrote.
+func LoadLineage(engine *mvcc.Engine, rangeID uint64) (*wire.Lineage, error) {
+	l := new(wire.Lineage)
+	return l, readRecord(engine, sourcesRecord, rangeID, l.UnmarshalVT)
 }

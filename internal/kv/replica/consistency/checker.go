@@ -1,6 +1,7 @@
 package consistency
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,6 +31,8 @@ type Checker struct {
 	keeping   keeping
 	// noCopy is set while the replica owes a copy of its data that it cannot keep.
 	noCopy atomic.Bool
+	// contradicted are the stores whose snapshots the present data has refused.
+	contradicted atomic.Value
 }
 
 // Step takes a control message, and reports whether it was for this part.
@@ -64,6 +67,7 @@ func (c *Checker) DescendFrom(others ...*Checker) {
 // Refill is told that a snapshot from some sources replaces the data. Any copy is then of other data.
 func (c *Checker) Refill(sources []uint64) {
 	c.lineage, c.keeping.done = descendsFrom(sources), false
+	c.contradicted.Store([]uint64(nil))
 	c.noCopy.Store(false)
 }
 
@@ -80,23 +84,44 @@ func (c *Checker) NoteTerm() {
 	}
 }
 
-// Save writes the sources of the replica's data.
-func (c *Checker) Save(w apply.MetaWriter) {
-	apply.SaveSources(w, c.rangeID, c.lineage.sources)
+// Contradicted lists the stores whose snapshots the data has refused. It may be called from anywhere.
+func (c *Checker) Contradicted() []uint64 {
+	stores, _ := c.contradicted.Load().([]uint64)
+	return stores
 }
 
-// Load reads them.
-func (c *Checker) Load() (err error) {
-	c.lineage.sources, err = apply.LoadSources(c.env.Engine, c.rangeID)
+// NoteObjection adds one, durably, since that store may stop before its log has the objection.
+func (c *Checker) NoteObjection(store uint64) {
+	if stores := c.Contradicted(); c.gate.State().HasData() && !slices.Contains(stores, store) {
+		c.contradicted.Store(append(slices.Clone(stores), store))
+		c.saveAlone()
+		c.host.AfterSync(func() {})
+	}
+}
+
+// Save writes the sources of the replica's data, and its objections.
+func (c *Checker) Save(w apply.MetaWriter) {
+	apply.SaveLineage(w, c.rangeID, &wire.Lineage{Sources: c.lineage.sources, Contradicted: c.Contradicted()})
+}
+
+func (c *Checker) saveAlone() {
+	b := c.env.Engine.NewBatch()
+	c.Save(b)
+	_ = b.Commit() // an error has failed the store
+}
+
+// Load reads what Save wrote.
+func (c *Checker) Load() error {
+	saved, err := apply.LoadLineage(c.env.Engine, c.rangeID)
+	c.lineage.sources = saved.Sources
+	c.contradicted.Store(saved.Contradicted)
 	return err
 }
 
 // takeAgreement need not be durable: a replica that forgets it only counts for less.
 func (c *Checker) takeAgreement(agreed *wire.Digest) {
 	if c.gate.State().HasData() && c.lineage.reset(agreed) {
-		b := c.env.Engine.NewBatch()
-		c.Save(b)
-		_ = b.Commit() // an error has failed the store
+		c.saveAlone()
 	}
 }
 

@@ -37,6 +37,8 @@ type View struct {
 	Trusted bool
 	// Serving is set on a leader that has applied an entry of its own term.
 	Serving bool
+	// Contested is set while the replica knows of a difference in which it may be the wrong one (R22).
+	Contested bool
 	// Recall is that of the range's data (R32).
 	Recall eval.Recall
 	// FrozenDurably is set once the freeze would survive a power cut.

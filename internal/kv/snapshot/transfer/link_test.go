@@ -71,6 +71,8 @@ func (l *link) at(at time.Duration, do func()) {
 
 func (l *link) Check(_ *wire.SnapshotHeader, done func(error)) { l.at(l.now, func() { done(nil) }) }
 
+func (*link) Compares(*wire.SnapshotHeader) bool { return false }
+
 func (*link) Witness(*wire.SnapshotHeader, func(Witness)) { panic("no comparison was asked for") }
 
 func (l *link) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, done func(error)) {

@@ -19,6 +19,8 @@ type Installer interface {
 	Check(h *wire.SnapshotHeader, done func(error))
 	// Install checks again, and installs. It borrows the staged data until done.
 	Install(h *wire.SnapshotHeader, staged *staging.Snapshot, done func(error))
+	// Compares reports whether the snapshot needs a Witness.
+	Compares(h *wire.SnapshotHeader) bool
 	// Witness pins the data that the snapshot would replace. It calls pinned on any goroutine.
 	Witness(h *wire.SnapshotHeader, pinned func(Witness))
 }
@@ -54,6 +56,8 @@ type Receiver struct {
 type incoming struct {
 	from, id uint64
 	header   *wire.SnapshotHeader
+	// compared is settled before the first chunk, since a witness must see them all.
+	compared bool
 	staged   *staging.Snapshot
 	witness  Witness
 	sequence uint64
@@ -145,7 +149,7 @@ func (r *Receiver) consider(t *incoming) {
 	r.active, t.lent = append(r.active, t), true
 	slices.SortStableFunc(r.active, func(a, b *incoming) int { return cmp.Compare(a.turn, b.turn) })
 	r.installer.Check(h, func(err error) {
-		if err == nil {
+		if t.compared = r.installer.Compares(h); err == nil {
 			err = r.reserve(t)
 		}
 		// One of each priority waits in line, and nothing later gets room before it. So a large
@@ -239,7 +243,7 @@ func (r *Receiver) stage(t *incoming, m *wire.Transfer) {
 		r.resume(t, nil)
 		return
 	}
-	if !t.header.Compare || t.witness != nil {
+	if !t.compared || t.witness != nil {
 		r.add(t, m)
 		return
 	}

@@ -37,6 +37,8 @@ func (l *loop) Send(_ uint64, m *wire.Transfer) {
 
 func (l *loop) Check(_ *wire.SnapshotHeader, done func(error)) { done(nil) }
 
+func (*loop) Compares(*wire.SnapshotHeader) bool { return false }
+
 func (*loop) Witness(*wire.SnapshotHeader, func(Witness)) { panic("no comparison was asked for") }
 
 func (l *loop) Install(h *wire.SnapshotHeader, staged *staging.Snapshot, done func(error)) {

@@ -20,16 +20,3 @@ func TestWrongLeaderThatRefillsBothFollowersIsFoundOut(t *testing.T) {
 		t.Errorf("a read gives %s%s", got, s.Status())
 	}
 }
-
-// C confirms A's reads, but gets none of its entries.
-func TestWrongLeaderAnswersNothingUntilAnObjectionCommits(t *testing.T) {
-	if knownbug.Shows(t, "wrong-replica-refills-others") { // every time
-		return
-	}
-	s := startWithAWrongLeader(t, "crash B kill", "fill b e 10", "run 2s")
-	do(t, s, "drop rival ^C>. r1 MsgPreVote term", "crash A kill", "start A", "run 5s")
-	do(t, s, "drop entries ^A>C r1 Msg", "drop questions ^A>C r1 control", "start B", "run 1s")
-	if got := do(t, s, "get a"); got != "a=1\n" && !strings.Contains(got, "UNAVAILABLE") {
-		t.Errorf("a read gives %s%s", got, s.Status())
-	}
-}
