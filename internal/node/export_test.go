@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/store"
@@ -25,6 +26,9 @@ func (n *Node) HasHeardGoOn(other *Node) bool {
 
 // Ready is what /readyz says.
 func (n *Node) Ready() error { return n.server.Ready() }
+
+// StallComparison makes it an hour since the comparison of an upgrade last got on.
+func (n *Node) StallComparison() { n.instance.Load().comparedAt.Store(new(time.Now().Add(-time.Hour))) }
 
 // Founded reports whether the node is in a cluster, with how many replicas, and why a sole voter would wait.
 func (n *Node) Founded() (replicas int, doubt string, founded bool) {

@@ -21,7 +21,7 @@ const (
 	compareEvery      = 100 * time.Millisecond
 	// A comparison that has shown a difference is repeated after differenceRests.
 	differenceRests = 2 * time.Second
-	// Once none has ended for comparePatience, those that are left keep the node from its other ranges no longer.
+	// Once none has ended for comparePatience, those that are left no longer keep the node from leading its other ranges.
 	comparePatience = 20 * time.Second
 )
 
@@ -29,6 +29,15 @@ const (
 func (in *instance) comparing() bool {
 	at := in.comparedAt.Load()
 	return at != nil && time.Since(*at) < comparePatience
+}
+
+// uncompared reports whether a range that could serve has yet to be compared. It would stop if this node had to lead it.
+func (in *instance) uncompared() bool {
+	if in.comparedAt.Load() == nil {
+		return false
+	}
+	cluster := in.cluster()
+	return in.comparing() || !in.store.WithholdsOnlyStopped(func(m *seampb.Member) bool { return isLive(cluster, m.Store) })
 }
 
 // compareInherited returns once every replica has been compared, or has gone.

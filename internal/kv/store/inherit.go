@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
 // An earlier release could not tell its tables from those of a copy of its folder, and only a peer can.
@@ -42,12 +43,30 @@ func (s *Store) Inherits() bool { return s.inherits }
 
 // Uncompared returns the routes of those that are left.
 func (s *Store) Uncompared() (routes []*seampb.Route) {
-	for _, r := range s.index.all() {
-		if v := r.View(); v.State.HasData() && s.env.Inherited.Overlaps(v.Span) {
-			routes = append(routes, v.Route())
-		}
+	for _, v := range s.uncompared() {
+		routes = append(routes, v.Route())
 	}
 	return routes
+}
+
+// WithholdsOnlyStopped reports whether some are left, and their ranges could serve nobody anyway.
+func (s *Store) WithholdsOnlyStopped(live func(*seampb.Member) bool) (some bool) {
+	for _, v := range s.uncompared() {
+		if state := v.RangeState; v.Halted == "" && !state.Disputed && !state.Restoring() && state.Range.HasMajority(live) {
+			return false
+		}
+		some = true
+	}
+	return some
+}
+
+func (s *Store) uncompared() (views []*lifecycle.View) {
+	for _, r := range s.index.all() {
+		if v := r.View(); v.State.HasData() && s.env.Inherited.Overlaps(v.Span) {
+			views = append(views, v)
+		}
+	}
+	return views
 }
 
 // withholdInherited passes over a range's only voter, which nobody could contradict.

@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -43,6 +44,55 @@ func alterOneValue(t *testing.T, dir string, overwritten bool) (key []byte, at i
 func TestValueThatWasSwappedBeforeTheUpgradeIsNeverServed(t *testing.T) {
 	t.Parallel()
 	upgradeWithAForeignValue(t, false)
+}
+
+func TestOldVersionThatWasSwappedBeforeTheUpgradeIsNeverServed(t *testing.T) {
+	t.Parallel()
+	upgradeWithAForeignValue(t, true)
+}
+
+// addRecord gives a stopped node a record that only a copy of its folder has made.
+func addRecord(t *testing.T, dir string, kind mvcc.RecordKind) {
+	engine, err := mvcc.Open(vfs.Default, dir+"/store/state", mvcc.Options{})
+	must(t, err)
+	view, err := engine.Pin(keys.Span{}, mvcc.Tombstones{})
+	must(t, err)
+	b := engine.NewBatch()
+	must(t, view.Scan(math.MaxInt64-1, func(item *seampb.Item) bool {
+		b.PutRecord(item.Key, mvcc.RecordID{Kind: kind, ID: [16]byte(foreign)}, item.Modified, steps.AppendRecord(nil, 1, &seampb.Response{Timestamp: item.Modified}))
+		return false
+	}))
+	view.Close()
+	must(t, errors.Join(b.Commit(), engine.Close()))
+}
+
+func TestRequestIDThatWasSwappedBeforeTheUpgradeIsFound(t *testing.T) {
+	t.Parallel()
+	upgradeWithAForeignRecord(t, mvcc.NamedRecord)
+}
+
+func upgradeWithAForeignRecord(t *testing.T, kind mvcc.RecordKind) {
+	dir := t.TempDir()
+	unpack(t, "ef3e152a/spans", vfs.Default, dir)
+	addRecord(t, dir+"/node0", kind)
+	c := startChecking(t, nil, dir, forever, forever)
+	c.WaitStatus("the node to have compared everything", func(*seampb.StatusResponse) bool {
+		_, marked := os.Stat(dir + "/node0/store/UNCOMPARED")
+		return marked != nil
+	})
+	c.Kill(0)
+	engine, err := mvcc.Open(vfs.Default, dir+"/node0/store/state", mvcc.Options{})
+	must(t, err)
+	defer engine.Close()
+	view, err := engine.Pin(keys.Span{}, mvcc.Tombstones{})
+	must(t, err)
+	defer view.Close()
+	must(t, view.Records(func(r mvcc.Record) error {
+		if r.ID.ID == [16]byte(foreign) {
+			return errors.New("the node serves with the copy's record")
+		}
+		return nil
+	}))
 }
 
 func upgradeWithAForeignValue(t *testing.T, overwritten bool) {
