@@ -13,6 +13,14 @@ A first attempt did so for any difference, even one of digests. That left ranges
 
 **The cost.** A restart no longer ends [`dispute-behind-reboot`](bug-dispute-behind-reboot.md) if the same node leads afterwards. The third replica, which is no party, may still refill the objector when it leads.
 
-**What is left.** A leader that stops before its log has the objection still forgets it, as does one that had seen another difference first. It then skips the comparison only if a voter that is no copy of it is at hand, and that one is compared next.
-
 **The test** is `TestWrongLeaderThatIsElectedAgainDoesNotRefillAnObjector`.
+
+## An objection that no log has
+
+A leader could still stop before its log had the objection, or never hear it, or have logged another difference first. No leader can remember what it has not heard, so the objector now does.
+It saves the sources of the snapshot that it refused, beside its own. It compares any later snapshot from one of them, asked or not, until it is no voter or the snapshot carries a verdict.
+
+It does not refuse unseen, since that store may have been rebuilt meanwhile. Nor does every replica compare every snapshot, which would stop a range that needs a wrong follower after a reboot.
+
+The cost is one more field in a record that is not replicated. ef3e152a ignores it. If the objector also stops before that is on its disk, both stores are as if the snapshot had not yet been sent.
+The test is `TestObjectorIsNotRefilledByALeaderThatHasForgottenIt`, in which both restart. This was shown in the simulator only.

@@ -2,7 +2,7 @@
 
 This bug is open.
 
-What is left (`table-of-a-copy`) is [a swap before the upgrade that changes no current value](#what-is-left).
+What is left (`table-of-a-copy`) is [a swap before the upgrade that changes no version and no request ID](#what-is-left).
 
 **Who found it.** It was left by [the fix of stale sectors](f07-stale-sectors.md), and is shown on one engine.
 
@@ -43,17 +43,37 @@ A store that an earlier release was the last to run writes the file `UNCOMPARED`
 That is a plain read, so the peer may still run ef3e152a. If none agrees, the range is asked for a verdict, and the wrong replica is rebuilt. Locks may be released meanwhile, or no recent time could be read.
 A node's certificate may now ask for that verdict, as an admin's could.
 
-**The cost.** At its first start after an earlier release, a node and its peers read all its data once. It takes no leaders and is not ready until then, or until it has got no further for 20 s. With 100 small ranges that took under 2 s,
+**The cost.** At its first start after an earlier release, a node and its peers read all its data once. It is not ready until then, and takes no leaders unless it has got no further for 20 s. With 100 small ranges that took under 2 s,
 and no write of a rolling upgrade failed. If all nodes are upgraded at once, each range waits for its comparison. So does a replica with a lock that cannot be released, or with no live peer.
 
 The independent test of upgrades ran most cases once, on crowded cores. With 500 MB a node was ready in under 2 s. With 1,000 ranges it took 11.7 s, against 1.1 s without the comparison,
-and requests waited as long if all nodes were upgraded at once. It did not try a comparison that stalls for 20 s, after which `/readyz` passes with ranges still withheld.
+and requests waited as long if all nodes were upgraded at once.
 
 **The test** is `TestValueThatWasSwappedBeforeTheUpgradeIsNeverServed`. It changes a value in a folder of ef3e152a under good checksums, which is all that such a table does. It replaces the expected failure on one engine, which no engine could pass.
 
+## Old versions and request IDs
+
+That digest covered only current values, so a read of the past or a repeat could still get the copy's answer. A replica must now match a peer's in three reads, all of which ef3e152a answers:
+the digest at its GC threshold, every change since, and the records of request IDs. The first two fix what a read at any time gives.
+
+The node fetches the last two and hashes them, since ef3e152a has no digest of them. A difference counts only if a second reading gives the same two sums, with the same threshold of records.
+
+| option | why not |
+| --- | --- |
+| Wait for the range's own check, which covers everything | A leader that runs ef3e152a cannot be asked for one. Every range would stop as its leader moved to an upgraded node, until its turn came to be read. |
+| Send that leader an objection, which makes it check | It logs a difference that nobody has seen, and disputes a healthy range if a replica is away or is a copy. |
+| A new kind of digest | The first node to be upgraded has no peer that knows it. |
+
+**The cost.** Records come only together with the values, so a peer now sends the node all its data once. With 200 MB under load, on four crowded cores, a node was ready after 4 to 14 s. With 20 MB it took 1.2 to 8.4 s.
+
+**The tests** are `TestOldVersionThatWasSwappedBeforeTheUpgradeIsNeverServed`, which was the expected failure, and `TestRequestIDThatWasSwappedBeforeTheUpgradeIsFound`.
+On real processes, a node with a changed old version passed beside two of ef3e152a before the fix, and was withheld after it.
+To look for false alarms, clusters of ef3e152a were rolled forward, back and forward again under transfers, declines and span deletes. Some had kills, ranges of 1 MiB, 10 s of history and 20 s of request IDs. There was none, and no write failed.
+
 ## What is left
 
-The digest covers only current values. If each key that differs has since been overwritten, a read of the past can still get the copy's value until the next consistency check. So can a repeat of a request ID, or the recovery of a transaction that was open at the upgrade.
-`TestOldVersionThatWasSwappedBeforeTheUpgradeIsNeverServed` is expected to fail.
+No read of ef3e152a gives the records by which a client's own retries are known, when it has named no request ID. Locks are compared only by the versions that they leave, and a version that is dated after the comparison is not seen.
+So a table that differs in nothing else passes until the next consistency check. That matters to a call or a transaction that was under way when the node stopped, and still is when it leads, or if the copy's clock was ahead.
+`TestRecordOfACallThatWasSwappedBeforeTheUpgradeIsFound` is expected to fail.
 
-The range's own check covers all that, but a leader that runs ef3e152a cannot be asked for one. Waiting for it would stop each range as its leader moves to an upgraded node, until its turn came to be read. That was not built.
+A fix is possible: it is the first option above, and would end upgrades without downtime. It was not built. For a cluster's only node [none is possible](#the-tables-of-earlier-releases).

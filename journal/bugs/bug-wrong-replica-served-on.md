@@ -2,7 +2,7 @@
 
 This bug is open.
 
-What is left (`wrong-replica-refills-others`) [has no fix](#still-open).
+[What is left](#still-open) is the time until a difference is seen, and `wrong-replica-refills-others`, which has no fix.
 
 **Who found it.** These were admitted limits, which the list of known wrong answers named. Each takes bad memory or a bug first.
 
@@ -51,10 +51,24 @@ The independent test of the Raft fixes saw a wrong leader answer after a replica
 Now a range refuses reads and writes from the entry that notes an objection (`TestWrongLeaderAnswersNothingBetweenAnObjectionAndTheVerdict`).
 The cost is that it also stops for that check, of up to 10 s, when the objector is the wrong one. This was shown in the simulator only.
 
-The leader still answers reads until that entry is applied. That is part of `wrong-replica-refills-others`, and `TestWrongLeaderAnswersNothingUntilAnObjectionCommits` is expected to fail.
-It could be fixed by putting the leader's memory of the objection in the view that reads go by. That has not been tried.
+The mark of an objector is not gated on cluster version 3, and need not be. Every release applies the entry by copying its parties. ef3e152a only tests opinions for equality, and a verdict is worked out by the leader alone and logged whole.
+So the state is the same in a mixed cluster. A replica of ef3e152a merely serves on, as it always did. This was judged by reading both releases.
+
+## A range served between seeing a difference and applying it
+
+A leader can confirm reads while it commits nothing, so it answered for as long as that entry took. And two digests that differed stopped nothing until the verdict, up to 10 s later.
+
+A replica's view now says whether it knows of any difference: in the leader's memory, in its log, or in its state. It then answers no read, and takes no write but a plain put, whose answer rests on no data.
+To refuse those too was tried. It prevents no wrong answer, and four fault tests rely on them.
+
+The cost is that a range with a wrong follower also stops until the verdict. The tests are `TestWrongLeaderAnswersNothingUntilAnObjectionCommits`, which was the expected failure, and `TestWrongLeaderAnswersNothingOnceTwoDigestsDiffer`.
 
 ## Still open
 
-**`wrong-replica-refills-others`.** The [argument that no rule covers it](bug-copied-before-a-check.md#no-rule-covers-every-case) was read again, and holds. If the only replica that has a write computes it wrongly, its store is in the very state that another write
-would have left. A checksum is taken after that, and the other copies never had the write. So whatever refuses this snapshot refuses a right one too, and no range with one current replica could be repaired. `TestWrongLeaderThatRefillsBothFollowersIsFoundOut` is expected to fail.
+**A wrong replica serves until it learns of a difference.** That could be fixed, by having each caller compare every answer with a second replica's. It would double the cost of reads, and no etcd or HTTP client does it. It was not built.
+Nor was a running hash of each range, which replicas would compare as they apply entries, and which would find some faults sooner.
+
+**`wrong-replica-refills-others` has no fix.** A and C acknowledge an add of 1 while B is away, and C loses its disk. In one history a fault leaves A's store, with its log and checksums, as an add of 2 would have.
+In another the client did add 2, and nothing went wrong. B never saw the write and C is empty, so all three stores are the same in both, and so is all that they do next.
+In the second, A must refill the others and serve, or one lost disk would end a range. So it does in the first, after which the replicas agree, and no check can tell.
+`TestWrongLeaderThatRefillsBothFollowersIsFoundOut` is expected to fail.

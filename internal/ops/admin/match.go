@@ -9,7 +9,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // Two replicas are matched by reads that ef3e152a answers too. Its digest covers only values,
@@ -101,13 +100,18 @@ func (c *Client) summarize(ctx context.Context, addr string, read *seampb.Read, 
 
 func (s *summary) add(page *seampb.Changes, through int64) {
 	for _, v := range page.Versions {
-		s.count, s.sum = s.count+1, s.sum+xxhash.Sum64(wire.Encode(v))
+		s.addOne(v)
 	}
 	for _, r := range page.Records {
 		if r.Committed != 0 || r.Timestamp <= through { // one that vouches for no write is given however new it is
-			s.count, s.sum = s.count+1, s.sum+xxhash.Sum64(wire.Encode(r))
+			s.addOne(r)
 		}
 	}
+}
+
+func (s *summary) addOne(m interface{ MarshalVT() ([]byte, error) }) {
+	encoded, _ := m.MarshalVT() // generated code has no way to fail
+	s.count, s.sum = s.count+1, s.sum+xxhash.Sum64(encoded)
 }
 
 // ReadPatiently is Read, with a few more tries. A follower refuses while it is behind, or a key is locked. An idle one
