@@ -413,7 +413,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A write that gave no birth could apply again, however late it came](bugs/bug-birthless-write.md) | |
 | [A replica applied an entry that it knew to be damaged](bugs/bug-damaged-entry-was-applied.md) | |
 | [A current scan could starve for good on three nodes](bugs/bug-starved-scans.md) | |
-| [Seam had seen that replicas differed, or had not compared a copy, and went on](bugs/bug-wrong-replica-served-on.md) | `wrong-replica-refills-others` |
+| [Seam had seen that replicas differed, or had not compared a copy, and went on](bugs/bug-wrong-replica-served-on.md) | `wrong-replica-serves`, `wrong-replica-refills-others` |
 | [A span delete took the ID of a write that had spilled](bugs/bug-span-delete-took-a-spilled-id.md) | |
 | [A forced removal went by members that the log had changed](bugs/bug-forced-removal-on-stale-members.md) | |
 | [A table from a copy of the same store could pass for its own](bugs/bug-table-of-a-copy.md) | `table-of-a-copy` |
@@ -544,6 +544,8 @@ Some of these were limits that the manual or the journal had admitted.
 | [A halted replica stayed, and a senseless record ended its node](bugs/bug-nonsense-needed-an-operator.md) | |
 | [A wrong leader that was elected again overwrote the replica that had contradicted it](bugs/bug-objection-forgotten.md) | `dispute-behind-reboot` |
 | [A wrong leader overwrote the replica that had contradicted it](bugs/bug-objector-overwritten.md) | `dispute-behind-reboot` |
+| [An upgraded node was ready while it withheld a range](bugs/bug-ready-with-a-stalled-comparison.md) | |
+| [A range that was slow to read held a damaged store for ever](bugs/bug-slow-range-held-a-store.md) | |
 | [Old images went on serving, since their ranges had different leaders](bugs/bug-old-copies-in-two-quorums.md) | `two-restores-in-power-cuts` |
 | [An answered transaction's pause was written in a race](bugs/bug-pause-of-an-answered-transaction.md) | |
 | [Asking about a large span delete stopped one node after another](bugs/bug-proof-of-an-archival-stopped-nodes.md) | |
