@@ -11,3 +11,10 @@
 **The cost.** That undoes the earlier fix. After creating the file, the operator must run `seam backup --follow` again.
 
 **The test.** `TestUnprovenPlaceIsForkedUntilItIsAdopted`.
+
+## An adoption hid a rehearsal that had already written
+
+The same test then tried the upgrade's new step, which names the present in the file. A rehearsal of the new program had backed up to the place unnoticed.
+The real cluster proved that and failed, but its fork was moved up to the adopted time, so a restore gave the rehearsal's state.
+
+The adopted time now goes back to before the signed manifests that it ends with. That costs a listing and a read in a place that has the file. The test is `TestAdoptionHidesNoCopyThatSignedItsBackups`.

@@ -61,6 +61,18 @@ func TestUnprovenPlaceIsForkedUntilItIsAdopted(t *testing.T) {
 	}
 }
 
+func TestAdoptionHidesNoCopyThatSignedItsBackups(t *testing.T) {
+	r := fullRoundBeside(t, clusterWith{}, 0, 10, 12)
+	r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 9)
+	if err := r.bucket.Create(t.Context(), "adopt-0000000000000000018", func(io.Writer) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	r.requireEnd(t, r.checkPlace(t.Context()), codes.OK, 0)
+	writeFull(t, r.bucket, 14, 2)
+	writeFull(t, r.bucket, 16, 2)
+	r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 12)
+}
+
 func TestJobOfAnyNameProvesTheManifestThatItNames(t *testing.T) {
 	for _, j := range []*seampb.BackupJob{{To: "/link", Latest: 12}, {To: "/link", Latest: 10, Changes: &seampb.BackupRound{Timestamp: 12}}} {
 		for _, cluster := range []clusterWith{{jobs: []*seampb.BackupJob{j}}, savedJob(j)} {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -78,12 +79,28 @@ func requireNoFork(ctx context.Context, b Bucket) error {
 // AdoptionOf names the mark by which the operator says that an earlier release's manifest is the real cluster's.
 func AdoptionOf(n Name) string { return fmt.Sprintf("%s%019d", adoptPrefix, n.Timestamp) }
 
-// Adopted returns the latest time that such a mark names, or 0.
+// Adopted returns the latest time that such a mark names, or 0. A mark speaks only for an earlier release,
+// so that time goes back to before any signed manifests that it ends with.
 func Adopted(ctx context.Context, b Bucket) (latest int64, _ error) {
 	files, err := b.List(ctx, adoptPrefix)
 	for _, file := range files {
 		if at, ok := timeOfMark(file, adoptPrefix); ok {
 			latest = max(latest, at)
+		}
+	}
+	if latest == 0 || err != nil {
+		return 0, err
+	}
+	names, err := ListManifests(ctx, b)
+	for i, n := range slices.Backward(slices.DeleteFunc(names, func(n Name) bool { return n.Timestamp > latest })) {
+		switch m, err := ReadNamed(ctx, b, n); {
+		case err != nil && (errors.Is(err, ErrAway) || ctx.Err() != nil):
+			return 0, err
+		case Lost(err):
+		case err != nil, m.Author == 0: // an old one may have been archived
+			return latest, nil
+		default:
+			latest = min(latest, int64(ForkBefore(names[:i], names[i:i+1])))
 		}
 	}
 	return latest, err
