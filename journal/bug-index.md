@@ -542,7 +542,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A left half waits for a right half that has lost its majority](bugs/bug-neighbor-waits-for-lost-range.md) | `neighbor-waits-for-lost-range` |
 | [A new leader undid a change of the number of replicas](bugs/bug-new-leader-undid-a-setting.md) | |
 | [A halted replica stayed, and a senseless record ended its node](bugs/bug-nonsense-needed-an-operator.md) | |
-| [A wrong leader that was elected again overwrote the replica that had contradicted it](bugs/bug-objection-forgotten.md) | `dispute-behind-reboot` |
+| [A wrong leader that was elected again overwrote the replica that had contradicted it](bugs/bug-objection-forgotten.md) | `dispute-behind-reboot`, `wrong-replica-serves` |
 | [A wrong leader overwrote the replica that had contradicted it](bugs/bug-objector-overwritten.md) | `dispute-behind-reboot` |
 | [An upgraded node was ready while it withheld a range](bugs/bug-ready-with-a-stalled-comparison.md) | |
 | [A range that was slow to read held a damaged store for ever](bugs/bug-slow-range-held-a-store.md) | |

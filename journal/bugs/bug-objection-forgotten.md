@@ -23,4 +23,9 @@ It saves the sources of the snapshot that it refused, beside its own. It compare
 It does not refuse unseen, since that store may have been rebuilt meanwhile. Nor does every replica compare every snapshot, which would stop a range that needs a wrong follower after a reboot.
 
 The cost is one more field in a record that is not replicated. ef3e152a ignores it. If the objector also stops before that is on its disk, both stores are as if the snapshot had not yet been sent.
-The test is `TestObjectorIsNotRefilledByALeaderThatHasForgottenIt`, in which both restart. This was shown in the simulator only.
+The test is `TestObjectorIsNotRefilledByALeaderThatHasForgottenIt`, in which both restart.
+
+The independent test of the core met the same on real processes, where the leader had only lost its term, as the objector was killed or rebooted. In both cases the objector is no longer refilled.
+
+**What is left** is part of `wrong-replica-serves`. The leader itself still forgets, and answers until the objector returns and objects again. Those runs showed such reads.
+It could log an objection without waiting for a quorum, or save it as the objector does. Neither was tried.
