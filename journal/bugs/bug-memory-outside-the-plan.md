@@ -22,10 +22,41 @@ A first version kept half of one total for the ranges that have few. The indepen
 **The cost.** A node has room for only as many span deletes as one range had. While their copies fill it, a range with many of them may outgrow its size, and a split by hand waits, until their history expires.
 A scan that outlasts the filling of a whole write buffer keeps the node's other scans waiting until it ends.
 
-**The limits.** Scans can still keep three or four buffers, which the plan does not set aside, and nor does it the copies that splits make. A leader judges span deletes by its own store, as it does locks, so a node that follows many others can have more than its share.
+**The limits.** Scans can still keep three or four buffers, which the plan does not set aside, and nor does it the copies that splits make. A leader judges locks, splits and the span deletes of ranges that have few by its own store alone, so a node that follows many others can have more than its share of those.
 The replicas' own bookkeeping grows with their number, and is not in the plan.
 
 **The tests** are `TestSpanDeletesAreBoundedInAllRangesTogether`, `TestSplitsDoNotMultiplySpanDeletesWithoutEnd` and `TestLongScansKeepFewWriteBuffers`.
 
-**The expected failure** is `TestFollowerOfTwoLeadersKeepsToItsShareOfSpanDeletes`. Among six stores, one follows two leaders that lack each other's range, and comes to 60 MiB of span deletes with a share of 32.
-A follower cannot refuse what is committed, so a fix would have it tell its leaders that it is full, as it does for its disk. That was not built. No test shows the bookkeeping.
+## Fixed: the span deletes of a follower
+
+Among six stores, one followed two leaders that lacked each other's range, and came to 60 MiB of span deletes with a share of 32. A follower cannot refuse what is committed.
+So each batch that a store sends now says whether its share is used up, and a range that has many span deletes takes no more while a healthy member says so. That follower now stops at 30 MiB.
+
+A member that is silent, stalled or out of disk does not count, since it may never apply what would free them. An older build ignores the field, and never sets it.
+
+**The cost.** The member with the least room now bounds a range's span deletes, where its leader did. The word takes up to two heartbeats to arrive, and what is admitted meanwhile comes on top.
+
+**The test** is `TestFollowerOfTwoLeadersKeepsToItsShareOfSpanDeletes`, which was the expected failure. It uses stepped stores, and no real processes.
+
+## Open: the locks of a follower
+
+`TestFollowerOfTwoLeadersKeepsToItsShareOfLocks` is expected to fail. Each of two leaders gets a burst of 40 MiB of locks that nobody releases. The same word was tried for locks, and not kept:
+
+| | the follower's locks, of a share of 32 MiB | ranges that then grant a small lock, of 26 |
+| --- | --- | --- |
+| as it is | 39 MiB | 14 |
+| leaders begin no transaction while a member says that it is full | 39 MiB | 10 |
+
+A burst is over before a heartbeat can tell of it, so the word saved nothing. And it let one node's stranded locks stop payments in ranges whose leaders had room.
+A bound would need leaders to reserve room from their followers beforehand, which was not built. The plan allows locks twice their share, so it takes more than two such leaders to pass that.
+
+## Open: the replicas' bookkeeping
+
+Three real nodes of 512 MiB were split into empty ranges, with no other load. This is the most that any had held.
+
+| replicas on a node | 1 | 10,001 | 20,001 | 29,509 |
+| --- | --- | --- | --- | --- |
+| MiB | 60 | 253 | 280 | 330 |
+
+So those stayed well within `node.memory`, and no test shows the bookkeeping alone to pass it. But the plan gives out the same shares whatever their number.
+No bound was built. It would have to refuse splits and new replicas, and so the repair of a range that has lost one.

@@ -58,9 +58,10 @@ type Table struct {
 	clock                   clock
 	highWater               highWater
 	// lagUntil is a reading of the monotonic clock.
-	lagUntil      atomic.Int64
-	anySick       atomic.Bool
-	syncs, rounds gauge
+	lagUntil        atomic.Int64
+	anySick         atomic.Bool
+	spanDeletesFull atomic.Bool
+	syncs, rounds   gauge
 
 	mu       sync.Mutex
 	peers    map[uint64]*peer
@@ -82,6 +83,7 @@ type peer struct {
 	adoptedAt             time.Duration
 	health                Health
 	lagging               bool
+	spanDeletesFull       bool
 	disk                  DiskTimes
 	// uselessTicks is how long it has been watched, and silent or sick.
 	uselessTicks int
@@ -155,6 +157,17 @@ func (t *Table) Lagging(store uint64) bool {
 	return t.peer(store).lagging
 }
 
+// SetSpanDeletesFull says whether those have had their share of this store's memory.
+func (t *Table) SetSpanDeletesFull(full bool) { t.spanDeletesFull.Store(full) }
+
+// SpanDeletesFull reports whether a peer says so. One that is unwell does not count, since it may never apply what would free them.
+func (t *Table) SpanDeletesFull(store uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peers[store]
+	return p != nil && p.health == Healthy && p.spanDeletesFull
+}
+
 // Process returns the incarnation and the boot of a store's current process, which are 0 if none has been heard, and how many workers it has.
 func (t *Table) Process(store uint64) (incarnation, boot uint64, workers int) {
 	if store == t.self {
@@ -201,6 +214,7 @@ func (t *Table) stamp(b *wire.Batch, p *peer, now time.Duration) *wire.Batch {
 	b.From, b.To, b.FromIncarnation, b.FromBoot, b.ToBoot = t.self, p.id, t.incarnation, t.boot, p.boot
 	b.Sent, b.Echo, b.Workers = int64(now), p.heard, t.workers
 	b.Sick, b.Exhausted = t.own == Sick, t.own == Exhausted
+	b.SpanDeletesFull = t.spanDeletesFull.Load()
 	b.DiskStall, b.DiskUsual = uint32(t.disk.Stall.Milliseconds()), uint32(t.disk.Usual.Milliseconds())
 	b.Lagging, b.Watching = int64(now) < t.lagUntil.Load(), p.watching(now)
 	p.toldWatching = b.Watching
@@ -261,6 +275,7 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 		if p.echo >= p.refusedAt && now < p.echo+timeout+t.slackFor(p) {
 			p.health, p.lagging, p.word = Healthy, b.Lagging, wordOf(b, now)
 			p.disk = DiskTimes{time.Duration(b.DiskStall) * time.Millisecond, time.Duration(b.DiskUsual) * time.Millisecond}
+			p.spanDeletesFull = b.SpanDeletesFull
 			if b.Sick {
 				p.health = Sick
 				t.anySick.Store(true)

@@ -2,12 +2,17 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/kv/placement"
 )
 
 // fillWithSpanDeletes repeats a delete with long bounds until it is refused.
@@ -53,6 +58,65 @@ func TestSpanDeletesAreBoundedInAllRangesTogether(t *testing.T) {
 	}
 	if got, share := spanDeleteBytes(s), memory.PlanFor(memory.Smallest).SpanDeletes; got > share*9/8 {
 		t.Errorf("they take %d MiB, and the store's share is %d", got>>20, share>>20)
+	}
+}
+
+// A ledRange is the start of a range, and the store that is to lead it.
+type ledRange struct {
+	start  string
+	leader *steppedStore
+}
+
+// followerOfTwoLeaders finds a store with two ranges, each of which has a member that lacks the other, and so finds room in its own store.
+func followerOfTwoLeaders(t *testing.T) (*stepped, *steppedStore, []ledRange) {
+	c := newStepped(t, func(s *settings.Settings) { s.NodeMemory, s.RangeMergeAfter = memory.Smallest, 24*time.Hour })
+	for key := 'a'; key <= 'z'; key++ {
+		c.served(split(string(key)))
+	}
+	for seed := range uint64(3) {
+		c.stores = append(c.stores, c.open(3+seed, vfs.NewMem()))
+	}
+	for range 120 { // the ranges spread
+		c.tell(func(facts *placement.Store) {
+			i := slices.IndexFunc(c.stores, func(s *steppedStore) bool { return s.ID() == facts.ID })
+			facts.Replicas = len(c.stores[i].Replicas())
+		})
+		c.run(time.Second)
+	}
+	onlyOf := func(a, b *seampb.Descriptor) int {
+		return slices.IndexFunc(c.stores, func(s *steppedStore) bool { return a.OnStore(s.ID()) != nil && b.OnStore(s.ID()) == nil })
+	}
+	for _, follower := range c.stores {
+		for _, first := range follower.Replicas() {
+			for _, second := range follower.Replicas() {
+				a, b := first.Route.Range, second.Route.Range
+				if onlyOf(a, b) < 0 || onlyOf(b, a) < 0 {
+					continue
+				}
+				return c, follower, []ledRange{{string(a.Start), c.stores[onlyOf(a, b)]}, {string(b.Start), c.stores[onlyOf(b, a)]}}
+			}
+		}
+	}
+	t.Fatal("no store has two ranges with different members")
+	return nil, nil, nil
+}
+
+func TestFollowerOfTwoLeadersKeepsToItsShareOfSpanDeletes(t *testing.T) {
+	t.Parallel()
+	c, follower, ranges := followerOfTwoLeaders(t)
+	for _, r := range ranges {
+		if c.fillWithSpanDeletes(r.leader, r.start) == 0 {
+			t.Errorf("range %q was left no span delete", r.start)
+		}
+	}
+	if got, share := spanDeleteBytes(follower), memory.PlanFor(memory.Smallest).SpanDeletes; got > share*5/4 {
+		t.Errorf("they take %d MiB, and the store's share is %d", got>>20, share>>20)
+	}
+	for _, s := range c.stores {
+		s.env.Settings().HistoryKeep = time.Second
+	}
+	if !c.runUntil(5*time.Minute, func() bool { return !ranges[1].leader.env.Peers.SpanDeletesFull(follower.ID()) }) {
+		t.Error("the follower counts as full though their history has expired")
 	}
 }
 

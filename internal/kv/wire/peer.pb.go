@@ -229,6 +229,8 @@ type Batch struct {
 	HeardVia  uint64 `protobuf:"varint,72,opt,name=heard_via,json=heardVia,proto3" json:"heard_via,omitempty"`
 	// The sender's disk has no room for more data.
 	Exhausted bool `protobuf:"varint,73,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// Span deletes have had their share of the sender's memory.
+	SpanDeletesFull bool `protobuf:"varint,85,opt,name=span_deletes_full,json=spanDeletesFull,proto3" json:"span_deletes_full,omitempty"`
 	// The sender is timing the round trip that this batch begins.
 	Timed bool `protobuf:"varint,80,opt,name=timed,proto3" json:"timed,omitempty"`
 	// When a timed batch was sent, plus the time that its receiver took to send this one.
@@ -471,6 +473,13 @@ func (x *Batch) GetHeardVia() uint64 {
 func (x *Batch) GetExhausted() bool {
 	if x != nil {
 		return x.Exhausted
+	}
+	return false
+}
+
+func (x *Batch) GetSpanDeletesFull() bool {
+	if x != nil {
+		return x.SpanDeletesFull
 	}
 	return false
 }
@@ -2169,7 +2178,8 @@ var File_internal_kv_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\xf1\t\n" +
+	"\x1binternal/kv/wire/peer.proto\x12\fseam.wire.v1\x1a\x13api/seampb/kv.proto\x1a\x1cinternal/kv/wire/state.proto\"\x9d\n" +
+	"\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -2205,7 +2215,8 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"direct_lag\x18G \x01(\x03R\tdirectLag\x12\x1b\n" +
 	"\theard_via\x18H \x01(\x04R\bheardVia\x12\x1c\n" +
-	"\texhausted\x18I \x01(\bR\texhausted\x12\x14\n" +
+	"\texhausted\x18I \x01(\bR\texhausted\x12*\n" +
+	"\x11span_deletes_full\x18U \x01(\bR\x0fspanDeletesFull\x12\x14\n" +
 	"\x05timed\x18P \x01(\bR\x05timed\x12\x1d\n" +
 	"\n" +
 	"timed_echo\x18Q \x01(\x03R\ttimedEcho\x12&\n" +

@@ -56,6 +56,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.DirectLag = m.DirectLag
 	r.HeardVia = m.HeardVia
 	r.Exhausted = m.Exhausted
+	r.SpanDeletesFull = m.SpanDeletesFull
 	r.Timed = m.Timed
 	r.TimedEcho = m.TimedEcho
 	r.Pace = m.Pace.CloneVT()
@@ -704,6 +705,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.DiskUsual != that.DiskUsual {
+		return false
+	}
+	if this.SpanDeletesFull != that.SpanDeletesFull {
 		return false
 	}
 	if this.HighWater != that.HighWater {
@@ -1465,6 +1469,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xf9
+	}
+	if m.SpanDeletesFull {
+		i--
+		if m.SpanDeletesFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.DiskUsual != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskUsual))
@@ -3519,6 +3535,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.DiskUsual != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskUsual))
 	}
+	if m.SpanDeletesFull {
+		n += 3
+	}
 	if m.HighWater != 0 {
 		n += 10
 	}
@@ -4952,6 +4971,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletesFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpanDeletesFull = bool(v != 0)
 		case 95:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)
@@ -9974,6 +10013,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletesFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpanDeletesFull = bool(v != 0)
 		case 95:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)

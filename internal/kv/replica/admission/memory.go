@@ -1,13 +1,16 @@
 package admission
 
 import (
+	"slices"
 	"sync/atomic"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
-// Locks and span deletes stay in the memory of every replica. A leader takes more only while its own store has room for them.
+// Locks and span deletes stay in the memory of every replica. A leader takes more only while its own store has room for them,
+// and span deletes only while its followers' have too.
 
 const (
 	// tombstoneBytes is what a span delete takes besides its keys.
@@ -53,11 +56,17 @@ func (q *Queue) tombstoneShare() int64 {
 
 // tombstonesAreFull is the same for span deletes that await collection. A range that has none may always take one.
 func (q *Queue) tombstonesAreFull() bool {
-	share := q.tombstoneShare()
 	if q.countedMany == 0 {
-		return q.countedFew > 0 && q.shared.fewTombstones.Load() >= share/4
+		return q.countedFew > 0 && q.shared.fewTombstones.Load() >= q.tombstoneShare()/4
 	}
-	return q.countedMany >= memory.SpanDeletes(q.env.Settings().NodeMemory) || q.shared.manyTombstones.Load() >= share
+	total := q.env.Settings().NodeMemory
+	return q.countedMany >= memory.SpanDeletes(total) || q.shared.SpanDeletesFull(total) ||
+		slices.ContainsFunc(q.machine.Desc().Members, func(m *seampb.Member) bool { return q.env.Peers.SpanDeletesFull(m.Store) })
+}
+
+// SpanDeletesFull reports whether the ranges that have many have had their share of a node's memory.
+func (s *Shared) SpanDeletesFull(nodeMemory int64) bool {
+	return s.manyTombstones.Load() >= memory.PlanFor(nodeMemory).SpanDeletes
 }
 
 // HasRoomToSplit reports whether the store can take a second copy of the range's span deletes, since
