@@ -590,3 +590,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [A forced removal's steps acted before their audit entries were saved](bugs/write-off-before-its-entry.md) | |
 | [A write-off could outlast its only audit entry](bugs/write-off-on-one-disk.md) | |
 | [Stores that a passing disk error had stopped waited for a restart](bugs/held-store-never-looked-again.md) | |
+| [Span deletes of new callers are refused while the first range is away](bugs/audit-backlog-refuses-callers.md) | `audit-backlog-refuses-callers` |
