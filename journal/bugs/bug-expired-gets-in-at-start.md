@@ -35,9 +35,10 @@ In the first history the certificate is good, and the node must do these things 
 
 | what it must do | why |
 | --- | --- |
-| answer reads of the past, and show its status | The survivors of a lost majority [promise that](../../docs/runbooks.md#a-majority-is-down). |
+| show its status, metrics and routes | An operator needs them [while a majority is down](../../docs/runbooks.md#a-majority-is-down). |
 | take `seam init`, a forced removal and a salvage | Each is for a node that may have no peer to ask. |
 | serve everything, if its machine holds the cluster or a range's majority | Such a range owes service, and no other clock is within reach. |
 | take a node's certificate as a peer | Only peers can tell it the time, so no cluster could form or restart otherwise. Such a peer's clock then has a vote, and if it is behind too, the two agree. |
 
+Reads of keys are not otherwise among them, since a replica that has restarted serves none until its peers answer.
 A revocation needs no clock, and closes all of these. `TestExpiredCertificateIsRefusedByANodeThatHearsNoOtherClock` shows the gap, and is expected to fail.
