@@ -29,6 +29,15 @@ func startWithoutSyncCounters(t *testing.T) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Config{Prepare: func(_ int, cfg *node.Config) { cfg.SyncCounterDir, cfg.HTTP = "", "127.0.0.1:0" }})
 }
 
+// awaitUnrecorded requires that very reason, since a node that has not caught up is not ready either.
+func awaitUnrecorded(t *testing.T, n *node.Node) {
+	t.Helper()
+	eventually(t, "the node to say that its restart is unrecorded", func() bool {
+		why := n.Ready()
+		return why != nil && strings.Contains(why.Error(), "yet to record")
+	})
+}
+
 func TestRebootedNodeIsReadyOnlyOnceItsRestartIsRecorded(t *testing.T) {
 	t.Parallel()
 	c := startWithoutSyncCounters(t)
@@ -40,6 +49,7 @@ func TestRebootedNodeIsReadyOnlyOnceItsRestartIsRecorded(t *testing.T) {
 			t.Fatal("it is ready, though no range can have recorded its restart")
 		}
 	}
+	awaitUnrecorded(t, c.Node(1))
 	c.Restart(0)
 	eventually(t, "the node to be ready", func() bool { return isReady(c.Node(1)) })
 }
@@ -103,6 +113,7 @@ func TestNodeRestoredToBeforeItHadAReplicaIsNotReadyUntilItIsRecorded(t *testing
 			t.Fatal("it is ready, though its range cannot have recorded its restart")
 		}
 	}
+	awaitUnrecorded(t, spare.node)
 	s.start(all[1])
 	eventually(t, "the node to be ready", func() bool { return spare.node.Ready() == nil })
 }

@@ -139,10 +139,11 @@ func TestReadyByAMergeOutlastsAKill(t *testing.T) {
 		stall sync A sync
 		release commit`)
 	ready := func() bool { return s.Nodes[0].Store().Unrecorded() == 0 }
-	if !s.RunUntil(100*time.Millisecond, ready) {
-		if do(t, s, "release sync", "stall sync A nothing"); !s.RunUntil(time.Minute, ready) {
-			t.Fatal("A does not become ready")
-		}
+	if s.RunUntil(100*time.Millisecond, ready) {
+		t.Fatal("A is ready before the merge is durable")
+	}
+	if do(t, s, "release sync", "stall sync A nothing"); !s.RunUntil(time.Minute, ready) {
+		t.Fatal("A does not become ready")
 	}
 	do(t, s, "crash B kill", "crash A kill", "release sync deaf", "start A", "run 30s")
 	if waiting := do(t, s, "status waiting"); waiting != "" {
