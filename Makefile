@@ -24,7 +24,7 @@ client-module:
 
 # For use between commits: the linter, and the quick tests that need no clock or network. Go's cache skips what has not changed.
 QUICK := $(addprefix ./internal/,base/keys base/settings clientlogic/... cli net/frame ops/health ops/inquiry testing/architecture testing/checker/... \
-	$(addprefix kv/,controller directory eval holds legacy/... quorum raftgroup rangestate readindex replica/... wire))
+	$(addprefix kv/,controller directory eval locks legacy/... quorum raftgroup rangestate readindex replica/... wire))
 check: lint
 	go test -pgo=off -short $(QUICK)
 	go test -pgo=off -run '^(TestScripts|TestEveryMutantStillApplies)$$' ./internal/testing/sim/scenario ./internal/testing/mutants
