@@ -11,9 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/transport/proxytest"
 	"github.com/seamkv/seam/internal/node"
+	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -260,10 +263,7 @@ func TestStoreThatWasOustedAndThenDamagedIsNotReleased(t *testing.T) {
 	expectRefusedAsACopy(t, c.Node(0))
 	setAsideUnasked(t, c.Node(0))
 	c.Restart(0)
-	time.Sleep(time.Second)
-	if names, _ := filepath.Glob(filepath.Join(c.Dir(0), "store.aside", "[CR]*")); len(names) != 1 || filepath.Base(names[0]) != "CAUSE" {
-		t.Errorf("it has %v", names)
-	}
+	expectNotReleased(t, c.Dir(0))
 }
 
 func TestCopyThatIsDamagedAfterItsFirstStartSparesTheOriginal(t *testing.T) {
@@ -320,8 +320,14 @@ func TestStoreThatWasRemovedAndThenDamagedIsNotReleased(t *testing.T) {
 	scribble(t, filepath.Join(c.Dir(0), "store"))
 	c.Restart(0)
 	c.WaitHealthy()
-	time.Sleep(time.Second)
-	if names, _ := filepath.Glob(filepath.Join(c.Dir(0), "store.aside", "[CR]*")); len(names) != 1 || filepath.Base(names[0]) != "CAUSE" {
+	expectNotReleased(t, c.Dir(0))
+}
+
+// expectNotReleased first waits until the node has decided what becomes of the store that it set aside.
+func expectNotReleased(t *testing.T, dir string) {
+	t.Helper()
+	eventually(t, "the damaged store to be settled", func() bool { return len(membership.Folder{FS: vfs.Default, Dir: dir}.Damaged()) == 0 })
+	if names, _ := filepath.Glob(filepath.Join(dir, "store.aside", "[CR]*")); len(names) != 1 || filepath.Base(names[0]) != "CAUSE" {
 		t.Errorf("it has %v", names)
 	}
 }

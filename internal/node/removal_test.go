@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/ops/admin"
@@ -74,6 +75,31 @@ func removeBesideASuspendedRemoval(t *testing.T, writtenOff bool) {
 	gone := func(n *seampb.NodeStatus) bool { return n.Store == stores[0] && n.State == seampb.NodeStatus_GONE }
 	if err == nil || slices.ContainsFunc(slices.Concat(status.Nodes, status.Departed), gone) {
 		t.Errorf("two of three stores are gone, and the command returned %v", err)
+	}
+}
+
+func TestForcedRemovalMakesNoMarkOnceAnotherHasBegun(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	witness, stores, suspended := all[0], storesOf(all[1:]...), false
+	all[1].kill()
+	ctx := suspendedAtMark{t.Context(), func() {
+		if isPastWriteOff() && !suspended {
+			suspended = true
+			for _, m := range []*machine{witness, all[2]} {
+				_, err := seampb.NewAdminClient(dial(t, m.addr, insecure.NewCredentials())).Inspect(t.Context(), &seampb.InspectRequest{WriteOff: stores[1]})
+				must(t, err)
+			}
+		}
+	}}
+	var err error
+	eventually(t, "the removal to come to its mark", func() bool {
+		err = s.operator(witness).DeclareGone(ctx, &seampb.NodeStatus{Store: stores[0]})
+		return suspended
+	})
+	if err == nil {
+		t.Error("the store was declared gone on answers that knew of no other removal")
 	}
 }
 

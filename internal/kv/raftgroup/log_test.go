@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -26,6 +27,41 @@ func TestLogIsHeldForASlowSnapshotOnlyWithinItsBudget(t *testing.T) {
 	g.env.Settings().LogMaxBytes = 0
 	if g.Truncate(); g.log.FirstIndex() != last+1 {
 		t.Errorf("over the budget, the log starts at %d", g.log.FirstIndex())
+	}
+}
+
+func TestLogKeepsWhatIsNotDurablyApplied(t *testing.T) {
+	g, host := runningGroup(t)
+	const last = 100
+	for index := g.log.LastIndex() + 1; index <= last; index++ {
+		host.batch.Append(g.log, index, g.applied.Term, []byte{writesTag})
+	}
+	g.env.Log.Write(host.batch, nil)
+	g.applied.Index, g.env.Settings().LogMaxBytes = last, 0
+	for _, durable := range []uint64{g.durable, last / 2, last} {
+		g.MadeDurable(durable)
+		if g.Truncate(); g.log.FirstIndex() != durable+1 {
+			t.Errorf("with %d durable, the log starts at %d", durable, g.log.FirstIndex())
+		}
+	}
+}
+
+func TestFollowerThatIsBehindInApplyingTakesNoMoreEntries(t *testing.T) {
+	g, host := ofThree(t)
+	g.env.Settings().NodeMemory = 16 << 20
+	large := make([]byte, memory.PlanFor(g.env.Settings().NodeMemory).Unapplied+1)
+	large[0] = writesTag
+	takes := func(entry ...byte) bool {
+		last := g.log.LastIndex()
+		numbered(g, 0, entry)
+		g.env.Log.Write(host.batch, nil)
+		return g.log.LastIndex() > last
+	}
+	if !takes(large...) || !takes(writesTag) {
+		t.Fatal("it refuses entries, though it has none that it could apply")
+	}
+	if g.meta.Commit = g.log.LastIndex(); takes(writesTag) {
+		t.Error("it takes more")
 	}
 }
 

@@ -66,7 +66,10 @@ func TestSharedFeedShrinksWithItsRange(t *testing.T) {
 		f.split.Store(true)
 		s.expect(exactTopics, f.write(1, "c"), 1)
 		f.stuck.Store("x")
+		stuck := time.Now()
 		time.Sleep(time.Second)
-		s.expect(exactTopics, f.write(1, "c"), 1)
+		if s.expect(exactTopics, f.write(1, "c"), 1); time.Since(stuck) >= stallAfter {
+			t.Error("the watch went on only once its feed was found to have stalled")
+		}
 	})
 }
