@@ -101,10 +101,11 @@ func TestReadyOutlastsAKill(t *testing.T) {
 		drop news ^B>C r1
 		release acks`)
 	ready := func() bool { return s.Nodes[0].Store().Unrecorded() == 0 }
-	if !s.RunUntil(100*time.Millisecond, ready) {
-		if do(t, s, "release log", "stall log A nothing"); !s.RunUntil(time.Minute, ready) {
-			t.Fatal("A does not become ready")
-		}
+	if s.RunUntil(100*time.Millisecond, ready) {
+		t.Fatal("A is ready before its log has the commit")
+	}
+	if do(t, s, "release log", "stall log A nothing"); !s.RunUntil(time.Minute, ready) {
+		t.Fatal("A does not become ready")
 	}
 	do(t, s, "crash B kill", "crash A kill", "release log news", "start A", "run 30s")
 	if waiting := do(t, s, "status waiting"); waiting != "" {
