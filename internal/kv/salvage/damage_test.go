@@ -50,8 +50,8 @@ func TestDamageCostsOnlyWhatNoSurvivorCanRead(t *testing.T) {
 	}
 	tail := &Source{Store: 1, Range: 1, Tail: true, Through: 10}
 	needsPage := &Source{Store: 1, Range: 1, Tail: true, Through: 10, Holes: []*Hole{{Start: []byte("b"), End: []byte("c")}}}
-	endingAt := func(index uint64) *Survivor {
-		s := short(2)
+	endingAt := func(id, index uint64) *Survivor {
+		s := short(id)
 		r := s.Replicas[0]
 		r.Stages[0].Index, r.Committed, r.Usable, r.Last.Index = index, index, index, index
 		return s
@@ -65,18 +65,19 @@ func TestDamageCostsOnlyWhatNoSurvivorCanRead(t *testing.T) {
 		"holes that overlap":         {[]*Survivor{long(1), long(2)}, []*Source{hole(1, "b", "d"), hole(2, "c", "e")}, "-c SOUND s2 r1 @11; c-d NONE s0 r0 @0; d-e SOUND s1 r1 @11; e- SOUND s2 r1 @11"},
 		"one survivor":               {[]*Survivor{long(1)}, []*Source{hole(1, "b", "c")}, "-b MINORITY s1 r1 @11; b-c NONE s0 r0 @0; c- MINORITY s1 r1 @11"},
 		"the other is behind":        {[]*Survivor{long(1), short(2)}, []*Source{hole(1, "b", "c")}, "- SOUND s2 r1 @11"},
-		"and cannot catch up":        {[]*Survivor{long(1), endingAt(8)}, []*Source{hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s2 r1 @8; c- SOUND s1 r1 @11"},
+		"and cannot catch up":        {[]*Survivor{long(1), endingAt(2, 8)}, []*Source{hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s2 r1 @8; c- SOUND s1 r1 @11"},
 		"two others will do":         {[]*Survivor{long(1), short(2), short(3)}, []*Source{hole(1, "b", "c")}, "- SOUND s2 r1 @11"},
 		"the logs differ":            {[]*Survivor{long(1), short(2), short(3)}, []*Source{hole(2, "", ""), hole(3, "m", "n"), hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c SOUND s3 r1 @11; c- SOUND s1 r1 @11"},
+		"a majority ends earlier":    {[]*Survivor{long(1), endingAt(2, 8), endingAt(3, 8)}, []*Source{hole(2, "", ""), hole(3, "m", "n"), hole(1, "b", "c")}, "-b SOUND s1 r1 @11; b-c MINORITY s3 r1 @8; c- SOUND s1 r1 @11"},
 		"a tail needs the page":      {[]*Survivor{long(1)}, []*Source{tail}, "- MINORITY s1 r1 @10"},
 		"another applies it":         {[]*Survivor{long(1), short(2)}, []*Source{tail}, "- SOUND s2 r1 @11"},
-		"one that is further behind": {[]*Survivor{long(1), endingAt(9)}, []*Source{tail}, "- SOUND s2 r1 @11"},
+		"one that is further behind": {[]*Survivor{long(1), endingAt(2, 9)}, []*Source{tail}, "- SOUND s2 r1 @11"},
 		"one that a deposed leader misled": {[]*Survivor{store(1, copyOf(all, 4, nil)).with(lends(1, 11, 11, 4)), store(2, copyOf(all, 3, nil, nil))},
 			[]*Source{tail}, "- SOUND s2 r1 @11"},
 		"and fails to":                {[]*Survivor{long(1), short(2)}, []*Source{tail, {Store: 2, Range: 1, Tail: true, Through: 10}}, "- MINORITY s1 r1 @10"},
-		"an exact one comes first":    {[]*Survivor{long(1), endingAt(9)}, []*Source{needsPage}, "- SOUND s2 r1 @11"},
-		"only the page is lost":       {[]*Survivor{long(1), endingAt(8)}, []*Source{needsPage}, "-b MINORITY s1 r1 @11; b-c MINORITY s2 r1 @8; c- MINORITY s1 r1 @11"},
-		"the other is too far behind": {[]*Survivor{long(1), endingAt(8)}, []*Source{tail}, "- MINORITY s1 r1 @10"},
+		"an exact one comes first":    {[]*Survivor{long(1), endingAt(2, 9)}, []*Source{needsPage}, "- SOUND s2 r1 @11"},
+		"only the page is lost":       {[]*Survivor{long(1), endingAt(2, 8)}, []*Source{needsPage}, "-b MINORITY s1 r1 @11; b-c MINORITY s2 r1 @8; c- MINORITY s1 r1 @11"},
+		"the other is too far behind": {[]*Survivor{long(1), endingAt(2, 8)}, []*Source{tail}, "- MINORITY s1 r1 @10"},
 		"the other has a later term":  {[]*Survivor{long(1), store(2, copyOf(all, 3, nil, nil))}, []*Source{tail}, "- SOUND s2 r1 @12"},
 		"nothing replays":             {[]*Survivor{long(1)}, []*Source{tail, hole(1, "", "")}, "- NONE s0 r0 @0"},
 	} {

@@ -121,6 +121,18 @@ func TestDamageNeverPassesForATornTail(t *testing.T) {
 	})
 }
 
+// With nothing vouched for, no proof comes before Pebble opens.
+func TestEngineThatIsRefusedOnceOpenKeepsItsTables(t *testing.T) {
+	t.Parallel()
+	disk, _, _ := history(t, true, flush)
+	const unlisted = "db/000001.sst"
+	check(t, vfs.Copy(disk, "db/"+tables(disk)[0], unlisted))
+	_, err := Open(disk, "db", Options{CheckStamp: func(uint64) error { return ErrDamaged }})
+	if _, missing := disk.Stat(unlisted); !errors.Is(err, ErrDamaged) || missing != nil {
+		t.Errorf("it opens with %v, and the table that no manifest names gives %v", err, missing)
+	}
+}
+
 // An ingest is in the manifest alone, and leaves no gap in the steps.
 func TestLostIngestIsFound(t *testing.T) {
 	for _, lost := range []uint64{1, 2, 3} {
