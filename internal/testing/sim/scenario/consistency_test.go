@@ -23,6 +23,22 @@ func TestDivergedReplicaStaysSilentAfterAKill(t *testing.T) {
 	}
 }
 
+// After a kill it would recall the verdict from its marks, which a node need not have.
+func TestReplicaIsCalledDivergedOnlyOnceTheVerdictIsDurable(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Settings.RangeCheckEvery = 2 * time.Second
+	s := start(t, config)
+	do(t, s, "put a 1", "transfer a A", "run 1s", "hold removal ^A>. r1 MsgApp .*REMOVE|^A>. r1 MsgApp .*ENTER", "corrupt C a", "stall sync C sync")
+	called := func() bool { return s.Nodes[2].Store().Stats().Diverged > 0 }
+	if s.RunUntil(10*time.Second, called) {
+		t.Fatal("C is called diverged before it has synced")
+	}
+	if do(t, s, "release sync"); !s.RunUntil(100*time.Millisecond, called) {
+		t.Fatal("the sync was not all that it waited for")
+	}
+}
+
 // startDisputed leaves the one range disputed. B has a wrong value, leads, and has passed it to C in a snapshot.
 func startDisputed(t *testing.T, first ...string) *Script {
 	config := Config()
