@@ -785,7 +785,7 @@ A patch was offered for each. A second reader who had not written it took neithe
 The patch had every worker of every run send span deletes from its start until one succeeded. That is **less strict**: the 12 or more successes of the first calm second would meet the demand
 of a storm of two minutes, and a short storm would pass though span deletes never worked after its first fault. What was taken is narrower. Only a storm with no duration does it, only once the first
 ordinary span delete has been sent, and only until one has succeeded through that API. So no success counts that comes earlier than one could before, no demand changed, and longer runs send what they did.
-The narrower form is that reader's own, and nobody else has checked it.
+The narrower form is that reader's own.
 
 **`rebuild`** waits five minutes for even leaders, which a node that is avoided as slow does not get. The patch set `node.slow-factor=0`. That is **less strict**, and was not taken: no other scenario
 that CI runs shows that a node which was given up on and filled again gets its leaders with avoidance on. The failures were all on crowded cores. The scenario is as it was, and needs cores of its own.
@@ -1567,7 +1567,7 @@ A second reader went through every test, storm and mutant that lost or changed a
 | The tests and four mutants of spare tables | Gone with the mechanism. | Right. |
 | `R42 file-that-the-owner-cannot-see` | It names a unit test. | `TestBackupRefusesAFolderThatTheNodesDoNotShare` is unchanged, but no longer proves that guard. |
 
-The reader's own changes only add cases and demands, except that the strange writes now have a checksum. Nobody else has read them.
+The reader's own changes only add cases and demands, except that the strange writes now have a checksum. [Another reader](#the-readers-own-changes) has since read them.
 
 ## The differences from 7a50d192
 
@@ -1611,7 +1611,7 @@ A second reader went through every test, script and mutant that lost or changed 
 | `TestLogsStayWithinTheirSettingUnderFastWrites`, again | Its new cases with three nodes failed, and are the expected failure `logs-outrun-their-limit`. | **As strict** as the old form, which had one node. The moved cases keep their bound. |
 | The mutants | Some follow their code or have new words, and some are new. | All were run. Only the one above survived. |
 
-The reader's own changes only add cases and demands, except for the two copies above. Nobody else has read them.
+The reader's own changes only add cases and demands, except for the two copies above. [Another reader](#the-readers-own-changes) has since read them.
 
 ## Two late changes
 
@@ -1646,7 +1646,7 @@ A second reader went through every test, checker and mutant that was changed or 
 | `TestNewestDisksGoOnThoughTheirCopiesMadeMoreSyncs`, the tests of sync counters, forks and rounds, `TestSpaceReturnsAfterARestart`, `TestNoTwoTransactionsHaveOneSpan` | Their set-up changed, or they gained a case. | **As strict** or **stricter.** |
 | `TestBadInput`, two tests of the bound of 3.6 MiB, `TestIDIsNotAbsentAtAKeyWhileATransactionMayHaveIt` | They expect the new limits, and "unknown" for "absent". | Right. An operand of 5 MiB is still invalid on a real node, though the client now sends it. |
 
-The reader's changes passed 20 runs. All but the 2,000 deletes and the puts' limit, which the race detector's runs leave out, passed 20 with it too. Nobody else has read them.
+The reader's changes passed 20 runs. All but the 2,000 deletes and the puts' limit, which the race detector's runs leave out, passed 20 with it too. [Another reader](#the-readers-own-changes) has since read them.
 
 ### The showings that no fix is possible
 
@@ -1719,4 +1719,44 @@ A second reader went through every test, script, checker and mutant that was cha
 | The simulator | It keeps the marks of applied entries across a kill, saves parity on a bad disk, and delays a rationed answer. | Right: a node does all three. |
 | Fourteen mutants | They follow their code or their test. | **As strict.** All were run, and caught. The new `large-revision-in-order` was dropped for its time, and its test stays. |
 
-Nobody else has read the reader's three changes.
+[Another reader](#the-readers-own-changes) has since read this reader's own changes.
+
+## The readers' own changes
+
+Another reader, who wrote none of them, judged these by reading.
+
+| change | verdict |
+| --- | --- |
+| 30912dd0 | **Stricter.** It adds cases and demands. The strange writes' checksums take away a second reason to halt, which has a case of its own. |
+| 17b1b6d0 | **Stricter.** The two copies of an engine start more alike than a copy and its original did, so their tables are harder to tell apart. |
+| 1a47e925 and 87f4ebd3 | The first changed no test. The second is **stricter**: it keeps both cases of a stuck coordinator, and adds two. |
+| 0d0dcdee, `TestStoreThatIsSetAsideEndsNoDispute` | **As strict.** The 8 s of refused reads come before the change. One refusal alone is excused, and the keep and the read must still succeed. |
+| 947650ca | **Stricter.** The expected failure loses the parity that had come to mend its damage. The other tests share that helper. |
+| `testing/crashfs` | **As strict.** A cut can still come before and after each of the three calls that it waits for. |
+
+## From 051b97aa to 7826ae88
+
+A second reader went through every test and mutant that was changed or deleted.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The scenario `intruder` (9da5e0c7) | Its 3,000 idle connections name a library. | **As strict.** `node` is on the list in `keepalive.go`. Without it each would be closed after one answer, and none would idle. |
+| `TestUnprovenPlaceIsNeitherTakenNorForked` | It is `TestUnprovenPlaceIsForkedUntilItIsAdopted`. | The old one demanded the bug. **Stricter**: the same five places are refused, each with a fork at an exact time, and a following job is too. |
+| `TestUnprovenPlaceIsForkedIfAnUnknownCommandWroteThere` | Deleted with its mechanism. | Right. Every unproven place is now forked, whatever the audit trail says. |
+| `TestSlowPlaceUnderAnotherNameIsNotForked`, `TestStopDoesNotHideACopyOfAnEarlierRelease`, `TestRestoreRefusesAClusterThatHasForgottenLaterRequestIDs`, the baselines' `start` | They follow their code, or share a helper. | **As strict.** No step, setting or demand changed. |
+| `TestNodesThatAreAskedAboutAWriteOffHaveItsEntry`, `TestWallTimeIsUnsureWhileNoClockIsOutvoted` | New words, and a new demand each. | **Stricter.** |
+| The expected failure `TestTableThatWasSwappedBeforeTheUpgradeIsFound` | `TestValueThatWasSwappedBeforeTheUpgradeIsNeverServed` replaces it. | **Another demand**, and the one that is promised: no wrong answer from a cluster, where one engine had to refuse to open. It plants a value and not a table. A cluster's only node, where nothing can be compared, now has no test. |
+| The mutants `R22 disputed-is-silent` and `door admin` | They follow their code. | **As strict.** Each takes out the whole condition. |
+
+## After 7826ae88
+
+The same reader read these as they landed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestUnprovenPlaceIsForkedUntilItIsAdopted` (eeef6326) | A following job ends, where it waited. | **Stricter** about safety. The forks are the same. |
+| `TestSlowReaderGivesWayToALaterLargeRevision` (6016b2ff) | Deleted with the fix that was undone. | **Weaker**: its case is an open bug again, and nothing showed it. It is back unchanged, as an expected failure. |
+| The expected failure of `expired-gets-in-at-start` (71a68830) | It asks for a refused call, and not a refused handshake. | **Another demand.** A caller in doubt may connect, and `TestCallerInDoubtIsServedOnlyByANodeThatHasListenedInVain` holds what it gets. |
+| `TestNodeTakesNoWriteUntilItHasHeardTheTime`, `TestIdleWatchesAreToldWhereToResumeBeforeALargeRevision`, `TestMistakesAreRefusedAndChangeNothing` | More cases, and a comparison in doubles. | **Stricter.** |
+| `TestWrongLeaderAnswersNothingUntilAnObjectionCommits`, `TestOldVersionThatWasSwappedBeforeTheUpgradeIsNeverServed` | They lost their marks. | **Stricter.** The steps and demands are the same. |
+| `TestBackupIsFullOnceAReplicaThatItMayHaveReadIsFoundWrong`, `TestSilenceDoesNotShowThatAStoreHasTheLastCopy`, `spendDisksUnderAPut`, `startWithAnObjection` | They share a helper. | **As strict.** |

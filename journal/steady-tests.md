@@ -26,7 +26,7 @@ Such a refusal now gives the reason. The test is unchanged, and the script `lead
 
 In that second run a test of foundings also hung. `MemFS.Link` has the same deadlock as `MemFS.Lock`, which the first repair had missed.
 The engine's `TestSpansUsedAtOnceMatchTheirModels` later hung there too, in a run of CI. All the tests that cut the power beside other goroutines now share `testing/crashfs`, whose own test hangs at once on a bare `MemFS`.
-Both calls now wait for any clone, and `Lock` takes its lock again. No check changed, and no second reader has seen this.
+Both calls now wait for any clone, and `Lock` takes its lock again. No check changed, as [a second reader](changed-fault-tests.md#the-readers-own-changes) confirms.
 
 ## What is still thin
 

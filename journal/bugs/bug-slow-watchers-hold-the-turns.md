@@ -11,4 +11,4 @@ This bug is open.
 **What was tried.** A stream also lost its turn after each quarter of `history.keep`, if a later revision waited. The independent test of the clients then ran eight steady watchers that each needed 18 s, with a `history.keep` of 40 s.
 The oldest four were ousted half done and ended as compacted, in 2 runs of 2, where all eight had been served before. A healthy watcher also still waited behind slow ones of its own revision. So that was undone.
 
-**The test** is `TestQuickReaderDoesNotWaitForASlowOneOfItsRevision`, which is expected to fail.
+**The tests** are `TestSlowReaderGivesWayToALaterLargeRevision` and `TestQuickReaderDoesNotWaitForASlowOneOfItsRevision`, which are expected to fail.

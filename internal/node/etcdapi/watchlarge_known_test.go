@@ -34,3 +34,25 @@ func TestQuickReaderDoesNotWaitForASlowOneOfItsRevision(t *testing.T) {
 		t.Errorf("the quick reader has had nothing for %v", time.Since(began))
 	})
 }
+
+func TestSlowReaderGivesWayToALaterLargeRevision(t *testing.T) {
+	if knownbug.Shows(t, "slow-watchers-hold-the-turns") {
+		return
+	}
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		for f.watches.sendingLarge.TryAcquire(1) {
+		}
+		f.watches.sendingLarge.Release(1)
+		slow, quick, r := f.beginLarge(), f.dial(), watchOf("A", "Z", 0)
+		r.Fragment = true
+		quick.create(r)
+		f.write(1<<20, strings.Split("ABCDEFG", "")...)
+		for range 8 {
+			slow.within(time.Second)
+			if quick.within(leaveAfter/2) != nil {
+				return
+			}
+		}
+		t.Error("the later revision still waits")
+	})
+}
