@@ -42,3 +42,11 @@ In the first history the certificate is good, and the node must do these things 
 
 Reads of keys are not otherwise among them, since a replica that has restarted serves none until its peers answer.
 A revocation needs no clock, and closes all of these. `TestExpiredCertificateIsRefusedByANodeThatHearsNoOtherClock` shows the gap, and is expected to fail.
+
+## A node that joins
+
+This part is open, and a fix is possible. None was tried, and it has no expected failure.
+
+The independent test of the last fix found it. A node with an empty folder, or whose store had been set aside, started with its clock behind. For a moment it gave an expired certificate current reads over HTTP and etcd's API, in 2 runs of 2. It took no write.
+
+The node's own client reaches its peers before the node has heard a clock. `Screen` lets the caller pass meanwhile, since a node that is not yet a member does not expect to hear the time, or has used up its two seconds.

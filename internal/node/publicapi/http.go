@@ -97,7 +97,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 			return invalid(`the header %s has no effect: leave it out, and give its value as "request_id"`, name)
 		}
 	}
-	if agent := r.UserAgent(); strings.HasPrefix(agent, "Java/") || strings.HasPrefix(agent, "Wget/") {
+	if agent := r.UserAgent(); strings.Contains(" "+agent, " Java/") || strings.HasPrefix(agent, "Wget/") {
 		ctx = context.WithValue(ctx, repeatsKey{}, true)
 	}
 	r = r.WithContext(context.WithValue(ctx, bodyKey{}, held))

@@ -30,7 +30,7 @@ func TestOnlyLibrariesThatRepeatNoPostKeepTheirConnections(t *testing.T) {
 
 func TestLibrariesThatRepeatAnyPostNeedARequestID(t *testing.T) {
 	c := start(t, testcluster.Config{Nodes: 1})
-	for agent, repeats := range map[string]bool{"Java/17.0.2": true, "Wget/1.21.3": true, "Java-http-client/17.0.2": false, "curl/7.88.1": false} {
+	for agent, repeats := range map[string]bool{"Java/17.0.2": true, "ledger Java/17.0.2": true, "Wget/1.21.3": true, "Java-http-client/17.0.2": false, "curl/7.88.1": false} {
 		for call, fields := range map[string]string{
 			"put": `"key":"k","value":"1"`, "delete": `"key":"k"`, "add": `"key":"a","amount":1`, "transfer": `"from":"a","to":"b","amount":1`,
 		} {
