@@ -47,3 +47,9 @@ Every other complaint was of a deadline that had passed, or of nodes that took e
 ## A wrong step
 
 At first the client's tests crashed the race detector. Under `synctest`, Go 1.26 runs a timer that is already due on its caller's thread, with one race context for all. The race build of that package now has one thread at a time.
+
+## The tests that changed after 0dcd380a
+
+The 155 tests that were added or changed up to 7826ae88, and those from there to 293131ee, each ran 20 times on two crowded cores, and 20 times with the race detector. None failed.
+The race build leaves out or skips eleven of them. Three more had no such runs: `TestSalvageKeepsTheWritesBehindABadPage`, `TestNewLeaderDoesNotUndoASettingThatItHasYetToHear` and the script `five_replicas`.
+Twenty runs miss a test that fails once in a hundred about four times in five.

@@ -98,3 +98,20 @@ Each mutant leaves its packages in Go's build cache, 2 GB for 55 of them, and th
 | `R42 prune-oldest-first` | The test left it to the prune to report what its check had found. | The same test, which reports it itself. |
 | `lasting pressed-neighbor` | The range had come to replace its full voter before it needed it. | The same test, with a second case in which no store can. |
 | `R23 slow-scan-waits` | The range now pays for the test's one stall with saved time, so its fences are not brief. After four stalls the guard saves three attempts of six. | The same test, which now checks what the scan says that it needs. |
+
+**The whole table, at 7826ae88.** Of 1,033 mutants, 1,013 were caught and 3 were spares. Seventeen survived a test that they name, and fifteen of those are now caught. None showed a bug in the product.
+They were built without cgo, and their tests were not run with no mutant.
+
+| mutant | why it survived | what sees it now |
+|---|---|---|
+| `fsync log` | By reading, a mark's parity mends the script's one unsynced page. | The same script, with large writes too. |
+| `R1 read-up-to-closed` | By reading, its store was still empty, and took another path. | The same script, with a used store too. |
+| `R19 ready`, `empty-copy-may-be-a-voter` | A node that has not caught up is not ready either. | The same tests, which require the reason. |
+| `lasting ready-once-cleared`, `ready-once-durable`; `R22 durable-verdict` | Probably, marks now carry what was applied across a kill. | Tests that require the wait for the sync. |
+| `operator mark-is-checked-too` | A removal that was called off is refused by itself. | A test in which another removal has only begun. |
+| `P150 watch-follows-split` | Probably, the look into a stalled feed frees the watch. | The same test, which wants the event before that look. |
+| `identity only-the-disowned-is-released` | One test slept a second, for work that comes once a second. | Both tests, which wait for that work. |
+| `R21 nothing-deleted` | The proof refuses before Pebble opens. | A test with nothing vouched for. |
+| `R36 hole-from-another-log` | Each filler was a minority's anyway. | A case with a majority that ends earlier. |
+| `R17 durable`, `size backlog`, `identity replaced-before-gone` | Not traced. | A unit test each. |
+| `R7 newer`, `R19 trust-is-lodged` | Not traced. | **Nothing is known to.** |
