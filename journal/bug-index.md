@@ -531,6 +531,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [An empty `--endpoints` sent a command to another cluster](bugs/bug-empty-endpoints-go-elsewhere.md) | |
 | [In a crowd of scans, few transfers through the etcd API succeed](bugs/bug-etcd-transfers-beside-scans.md) | `etcd-transfers-beside-scans` |
 | [One clock that was set back let an expired certificate in](bugs/bug-expired-certificate-gets-in.md) | |
+| [A salvage of old disks did not report a loss](bugs/bug-salvage-of-old-disks-missed-a-loss.md) | all of it |
 | [A node that started with its clock behind kept an expired certificate's connection](bugs/bug-expired-gets-in-at-start.md) | `expired-gets-in-at-start` |
 | [An import changed half a surrogate pair into U+FFFD](bugs/bug-half-a-surrogate-pair.md) | |
 | [Of two values for one flag, the last won in silence](bugs/bug-last-of-two-flags.md) | |

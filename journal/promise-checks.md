@@ -1483,3 +1483,72 @@ All 70 cases of the bugs known at ef3e152a passed on 25bcf102.
 
 The independent record of clients' requests covered five runs among faults and four upgrades from ef3e152a, with 414,093 calls. The last of each ran on 43feb276. It showed no loss and no wrong answer.
 Three of the upgrades at first failed on etcd's order of events and on an error's reason. Those all came before `seam upgrade` had returned, so the checker was changed to allow them until then.
+
+## The twenty-first check
+
+It ran on 16e2d805, on a crowded machine, without the lanes `loads` and `wide`. One line of code changed afterwards, in how Java is known by its `User-Agent`.
+Of 56 runs, 55 passed. The other is [an open bug](bugs/bug-salvage-of-old-disks-missed-a-loss.md).
+
+| run | seed | |
+| --- | --- | --- |
+| `alone` | 688801146 | passed |
+| `feed` | 264123529 | passed |
+| `bank` | 565833305 | passed |
+| `five-mixed` | 262345737 | passed |
+| `salvage` | 373714587 | passed |
+| `restored` | 255698670 | passed |
+| `power` | 10026116 | passed |
+| `feed-copy` | 351476405 | passed |
+| `dated-ids` | 808182011 | passed |
+| `five` | 752319093 | passed |
+| `mixed` | 165117356 | passed |
+| `every-fault` | 791215569 | passed |
+| `pins` | 68211896 | passed |
+| `dead-coordinators` | 805543813 | passed |
+| `access` | 259743676 | passed |
+| `etcd-watch` | 835185158 | passed |
+| `deposed` | 108949872 | passed |
+| `five-ledger` | 792212504 | passed |
+| `stranded-1` | 289829653 | passed |
+| `slow-syncs` | 958673459 | passed |
+| `backup` | 984955767 | passed |
+| `policies` | 874886173 | passed |
+| `limited` | 796545182 | passed |
+| `fsync` | 909579952 | passed |
+| `stranded-2` | 748880461 | passed |
+| `five-power` | 757423996 | passed |
+| `corrupt` | 974587846 | passed |
+| `salvage-reboot` | 705986361 | passed |
+| `every-fault-tls` | 733196326 | passed |
+| `elastic` | 707045940 | passed |
+| `disk-needed` | 531750552 | passed |
+| `salvage-two-of-five` | 392874563 | passed |
+| `restored-odd` | 765885061 | passed |
+| `salvage-two-of-three` | 920427075 | passed |
+| `disk-all-full` | 278776253 | passed |
+| `clocks` | 593079112 | passed |
+| `fold-one-down` | 28616278 | passed |
+| `salvage-three-of-five` | 694938928 | passed |
+| `intruder` | 156375667 | passed |
+| `space` | 796007841 | passed |
+| `forgetful-reboot` | 476910748 | passed |
+| `salvage-old-disk` | 25970589 | passed |
+| `salvage-old-disks` | 531894527 | **failed** |
+| `copies` | 733352429 | passed |
+| `kept` | 189377879 | passed |
+| `forger` | 710871637 | passed |
+| `reboot-in-turn` | 483615898 | passed |
+| `large-values` | 96313975 | passed |
+| `salvage-clock` | 134401677 | passed |
+| `restored-five` | 882811333 | passed |
+| `undecided` | 58353269 | passed |
+| `salvage-twice` | 732981750 | passed |
+| `unmended` | 879281069 | passed |
+| `tangle` | 213865583 | passed |
+| `disputed` | 332815140 | passed |
+| `upgrade` | 605446180 | passed |
+
+All 70 cases of the bugs known at ef3e152a passed on 2de05107. The four races for a span's lock passed 20 runs each on 7826ae88. There `make demo` and `make test` also passed on two shared cores, the latter in 44 minutes.
+
+The independent records of clients' requests had 416,429 calls on 7826ae88, and about 80,000 on 2de05107 and 16e2d805. They showed no loss and no wrong answer.
+Their checker no longer requires the events of an etcd `Txn` in the order of their keys, and does not check that they are in that of its operations.

@@ -37,3 +37,12 @@ Letting the objection give way was built, and [was taken out](bug-objector-overw
 `TestWrongReplicaThatObjectsDuringARebootIsRefilled` and `TestWrongLeaderThatIsContradictedDuringARebootIsFoundOut` are expected to fail.
 
 Nor can a replica be kept while its own reboot is unrecorded. If it alone is right, and the range also needs a party that is behind the log, that takes a salvage.
+
+## Since objections are remembered
+
+The independent test of 35f4addd found that it widens this bug. A wrong follower that is far behind refuses a snapshot while the third node is down. The leader reboots, and the third node returns.
+The range stayed stopped in 5 runs of 5, each watched for up to 35 s. Before that commit it went on by itself, in 3 of 3. By a reading of the code, the follower objects again, and no verdict can commit without it.
+
+To restart the leader did not help, in 4 runs. To restart the objector and then the third node did, in the one run that tried it. This case has no expected failure of its own.
+
+The fix stays, since without it a wrong leader overwrote a right replica.

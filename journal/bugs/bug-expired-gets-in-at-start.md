@@ -50,3 +50,5 @@ This part is open, and a fix is possible. None was tried, and it has no expected
 The independent test of the last fix found it. A node with an empty folder, or whose store had been set aside, started with its clock behind. For a moment it gave an expired certificate current reads over HTTP and etcd's API, in 2 runs of 2. It took no write.
 
 The node's own client reaches its peers before the node has heard a clock. `Screen` lets the caller pass meanwhile, since a node that is not yet a member does not expect to hear the time, or has used up its two seconds.
+
+The same test saw a restarted node whose peers were paused answer 42 of an expired certificate's reads of the past. With two of four clocks behind, such a certificate also wrote, in one run. That was not traced.

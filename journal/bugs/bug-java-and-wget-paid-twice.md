@@ -6,7 +6,7 @@
 
 **The cause.** Both repeat a POST even if its connection was new, so [to keep no connection](bug-libcurl-paid-twice.md) does not stop them. The repeat has the same bytes as a second payment.
 
-**The fix.** A node refuses a write with no `request_id` if the `User-Agent` begins with `Java/` or `Wget/`, and says why. Java's newer `HttpClient` has another name.
+**The fix.** A node refuses a write with no `request_id` if the `User-Agent` has `Java/` or begins with `Wget/`, and says why. Java's newer `HttpClient` has another name.
 The independent test of that fix paid twice with `-Dhttp.agent`, which puts a name before `Java/`. So that word now counts wherever it stands.
 
 A redirect to a URL with an ID of the node's making was weighed, and not tried. It would add a mechanism, and still fail the callers that follow no redirect.
