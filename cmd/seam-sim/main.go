@@ -26,9 +26,8 @@ var (
 	seeds    = flag.Int("seeds", 200, "how many seeds to run")
 	parallel = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many to run at once")
 	failures = flag.Int("failures", 10, "stop after this many have failed")
-	// -twice shows that seeds replay exactly, as 600 of 600 once did (journal/simulator.md). It is off by default, as
-	// it doubles the work. Give it after a change that might bring in a real clock or chance.
-	twice = flag.Bool("twice", false, "run each seed again, and require the same trace")
+	twice    = flag.Bool("twice", false, "run each seed again, and require the same trace")
+	traces   = flag.Bool("traces", false, "print the hash of each seed's trace, to compare two builds")
 
 	seed     = flag.Uint64("seed", 0, "run only this seed, and print its log")
 	rangeIDs = flag.String("range", "", "with -seed: print the messages of these ranges, such as 4,7")
@@ -78,6 +77,9 @@ func batch() error {
 	began, done, failed := time.Now(), 0, 0
 	sim.RunAll(sim.Seeds(*first, *seeds), *parallel, *twice, func(r sim.Result) bool {
 		total.Add(r.Counts)
+		if *traces {
+			fmt.Printf("trace %d %016x\n", r.Seed, r.Hash)
+		}
 		if done++; done%10_000 == 0 {
 			fmt.Printf("%d seeds in %v\n", done, time.Since(began).Round(time.Second))
 		}
