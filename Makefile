@@ -23,8 +23,8 @@ client-module:
 	scripts/client-module.sh
 
 # For use between commits: the linter, and the quick tests that need no clock or network. Go's cache skips what has not changed.
-QUICK := $(addprefix ./internal/,base/keys base/settings clientlogic/... cli net/frame ops/health ops/inquiry testing/architecture testing/checker/... \
-	$(addprefix kv/,controller directory eval locks legacy/... quorum raftgroup rangestate readindex replica/... wire))
+QUICK := $(addprefix ./internal/,base/keys base/settings client/feed client/retry txn/plan txn/steps txn/locks cluster/directory cluster/quorum cli net/frame ops/health membership/inquiry testing/architecture testing/checker/... \
+	$(addprefix kv/,controller eval legacy/... raftgroup rangestate readindex replica/... wire))
 check: lint
 	go test -pgo=off -short $(QUICK)
 	go test -pgo=off -run '^(TestScripts|TestEveryMutantStillApplies)$$' ./internal/testing/sim/scenario ./internal/testing/mutants
@@ -37,7 +37,7 @@ test-race: test-race-simulated test-race-store test-race-rest
 RACE := -race -short
 
 # These packages' tests have no deadlines, so they may fill the machine, and give way to whatever else runs.
-SIMULATED := $(addprefix ./internal/,testing/sim/... testing/model/... kv/placement kv/eval kv/peers kv/raftgroup)
+SIMULATED := $(addprefix ./internal/,testing/sim/... testing/model/... cluster/placement kv/eval kv/peers kv/raftgroup)
 test-simulated:
 	nice -n 19 $(GOTEST) $(SIMULATED)
 # The search of a payment's salvages in which two ranges lose entries. It is too long for "make test".

@@ -26,7 +26,7 @@ func TestEtcdAgreesWithTheModelOfIt(t *testing.T) {
 	if err := await(t.Context(), nil, addr, "/readyz"); err != nil {
 		t.Fatal(err)
 	}
-	test := exec.Command("go", "test", "-count=1", "./internal/node/etcdapi", "-run", "TestAgainstModel", "-etcd", addr)
+	test := exec.Command("go", "test", "-count=1", "./internal/serve/etcdapi", "-run", "TestAgainstModel", "-etcd", addr)
 	test.Dir = ".."
 	if out, err := test.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)

@@ -121,7 +121,7 @@ that the store had helped to commit. After one reboot the other two voters commi
 range. After a total power cut the three do it together. `/readyz` fails until all of a node's ranges have, and that would
 outlast a kill. A node can be a voter of keys that it holds nothing of, so after any start it also waits until the directory accounts for every key.
 
-[Package quorum](../internal/kv/quorum/quorum.go) is the rule, and `raftgroup/count.go` counts every vote and
+[Package quorum](../internal/cluster/quorum/quorum.go) is the rule, and `raftgroup/count.go` counts every vote and
 acknowledgement by it. Five smaller rules go with it:
 
 - A wide quorum allows for one store that has forgotten. So it counts neither of two that are known to have, nor one beside a voter that is gone.

@@ -7,13 +7,13 @@ the form "move to the emptiest store" is obeyed by all of them. And a move takes
 three steps, between which the leader may change, so there is nowhere to keep a plan.
 
 ## How it was measured
-With the model in `internal/kv/placement/model_test.go`, not on real nodes. Each
+With the model in `internal/cluster/placement/model_test.go`, not on real nodes. Each
 leader sees each store's facts 1-4 s late, and leaders disagree. A range rests
 3 s after a change. A store sends 50 snapshots a second and has at most 32 moves
 open (200 and 128 for the 300-store runs, which start with all ranges on three
 stores). "Balanced" is every store within 10% of the mean in replicas and 20% in
 leaders (twice that at 300 stores). Times are the model's seconds. Unless noted,
-a row is one seed. `go test -v ./internal/kv/placement` prints the final policy's rows.
+a row is one seed. `go test -v ./internal/cluster/placement` prints the final policy's rows.
 
 The first policy moved one replica at a time along a ring. It is described first,
 since its gains and its failures led to [the present one](#teams-and-runs). Its code is in 406d14b.

@@ -21,7 +21,7 @@ What takes care is *which* voters count. The client's route may be old, the rang
 2. **The leader counts, and the client compares.** The leader lists each voter that makes a majority of both halves with itself, by replica and recorded incarnation. That list, with its
    range and term, is its **claim**. If there is no such voter, as with four voters, it confirms the read itself and makes no claim.
 
-Seam does the second. The client's whole part is [a dozen lines](../internal/clientlogic/witness/witness.go), which the simulator runs too. Only reads of one key are witnessed.
+Seam does the second. The client's whole part is [a dozen lines](../internal/client/witness/witness.go), which the simulator runs too. Only reads of one key are witnessed.
 A scan's steps and the reads that prove a descriptor are confirmed by the leader, as before.
 
 ## The model

@@ -48,3 +48,6 @@ func CommitAtVersion2(earliest, now int64) int64 {
 func commitOn(step, earliest int64) int64 {
 	return roundUp(CommitFrom(roundUp(CommitFrom(earliest), step)), step)
 }
+
+// ClockMargin is how far ahead of the cluster's clock a range's time may be raised.
+const ClockMargin = int64(500 * time.Millisecond)

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 func TestSpilledRequestKeepsItsAnswerThroughADoubt(t *testing.T) {
@@ -28,7 +28,7 @@ func TestSpilledRequestKeepsItsAnswerThroughADoubt(t *testing.T) {
 			_, err := kv.Add(ctx, key, 1, client.DatedRequestID(fmt.Sprint(total), date))
 			must(t, err)
 		}
-		status, _ := kv.RequestStatus(ctx, nil, client.RequestID(string(txn.SpillID(key, fmt.Append(nil, total)))))
+		status, _ := kv.RequestStatus(ctx, nil, client.RequestID(string(plan.SpillID(key, fmt.Append(nil, total)))))
 		return status.State == client.RequestApplied
 	})
 	dir := t.TempDir()

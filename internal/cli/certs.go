@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 func newCerts() *cobra.Command {
@@ -115,8 +115,8 @@ you can revoke it.`,
 			prefix, err := keys.Unescape(text)
 			if err != nil || len(prefix) == 0 {
 				return invalid(fmt.Errorf("%q is not a prefix", text))
-			} else if len(prefix) > txn.MaxPrefix && g.Role != certs.Reader {
-				return invalid(fmt.Errorf("a prefix has %d bytes, and a writer's limit is %d", len(prefix), txn.MaxPrefix))
+			} else if len(prefix) > plan.MaxPrefix && g.Role != certs.Reader {
+				return invalid(fmt.Errorf("a prefix has %d bytes, and a writer's limit is %d", len(prefix), plan.MaxPrefix))
 			}
 			g.Prefixes = append(g.Prefixes, prefix)
 		}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/membership/inquiry"
 	"github.com/seamkv/seam/internal/ops/admin"
-	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
 func newNode() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/clientlogic/retry"
+	"github.com/seamkv/seam/internal/client/retry"
 )
 
 // A call is one request, through all its attempts.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/scan"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/client/scan"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 // Piece is a part of a span that was deleted atomically, at Timestamp.
@@ -105,7 +105,7 @@ type spanDelete struct {
 
 func (d *spanDelete) inSequence(ctx context.Context, rest keys.Span) error {
 	if len(rest.Start) > 0 { // a span delete never spills, so its range would not see the ID of a write that has
-		other, err := d.c.askStatus(ctx, txn.SpillID(rest.Start, []byte(d.options.requestID)), WriteOption{})
+		other, err := d.c.askStatus(ctx, plan.SpillID(rest.Start, []byte(d.options.requestID)), WriteOption{})
 		if err != nil {
 			return err
 		} else if other.State == RequestApplied || other.State == RequestDeclined {

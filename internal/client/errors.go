@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/scan"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/client/scan"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 // The kinds of failure. When a context ends a request, the error is also the
@@ -30,10 +30,10 @@ var (
 	// It is also an ErrUnavailable.
 	ErrNoReplica = fmt.Errorf("%w: no such replica", ErrUnavailable)
 	// ErrUnknownOutcome means that the write may have been applied, or may yet be.
-	ErrUnknownOutcome = txn.ErrUnknownOutcome
+	ErrUnknownOutcome = plan.ErrUnknownOutcome
 	// ErrForgotten means that the request ID may have been used and forgotten, so that no repeat can
 	// tell what became of it. It is also an ErrUnknownOutcome.
-	ErrForgotten = txn.ErrForgotten
+	ErrForgotten = plan.ErrForgotten
 	// ErrConditionFailed means that the write's conditions did not hold. The
 	// Result says what the key held instead.
 	ErrConditionFailed = errors.New("condition failed")
@@ -45,10 +45,10 @@ var (
 	// ErrFuture means that the read's timestamp is too far ahead of the clock.
 	ErrFuture = scan.ErrFuture
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
-	ErrInvalid = txn.ErrInvalid
+	ErrInvalid = plan.ErrInvalid
 	// ErrRefused means that the certificate does not allow the request, that a range cannot be changed in that way as
 	// things stand, or that a whole range has no room for another [RequestID]. One busy key spills in its place.
-	ErrRefused = txn.ErrRefused
+	ErrRefused = plan.ErrRefused
 	// ErrClosed means that the client was closed.
 	ErrClosed = errors.New("client closed")
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/clientlogic/feed"
+	"github.com/seamkv/seam/internal/client/feed"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/clientlogic/feed"
+	"github.com/seamkv/seam/internal/client/feed"
 )
 
 func TestAFeedPassesTheLargestValueUnlessThePoolIsTight(t *testing.T) {

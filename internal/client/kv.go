@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 // Item is one version of a key.
@@ -229,7 +229,7 @@ func (op *Op) validateChain(chain *seampb.Mutation, kind *callKind) error {
 	if err := op.write.check(kind); err != nil || op.write.requestID == "" {
 		return err
 	}
-	return txn.CheckSpill(&seampb.Write{Key: op.key, Mutation: chain, WantPrevious: op.write.given.has(optValue)})
+	return plan.CheckSpill(&seampb.Write{Key: op.key, Mutation: chain, WantPrevious: op.write.given.has(optValue)})
 }
 
 // fill makes the operation k's request.

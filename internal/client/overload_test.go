@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/cluster/directory"
 )
 
 // At a steady pace there would be about 36, and refusing them costs more than the transaction itself.

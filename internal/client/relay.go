@@ -8,7 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/scan"
+	"github.com/seamkv/seam/internal/client/scan"
 )
 
 // A snapshot scan must hear from every range of its span, and a count too. If each

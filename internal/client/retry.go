@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/retry"
+	"github.com/seamkv/seam/internal/client/retry"
 )
 
 const (

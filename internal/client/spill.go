@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 // errSpill ends a write's attempts at its own key, which keeps no more request IDs. No caller sees it.
@@ -19,7 +19,7 @@ func (k *call) spill() {
 		return
 	}
 	if w := k.req.Write; w.Asks {
-		w.Key, w.RequestId = txn.SpillID(w.Key, w.RequestId), nil
+		w.Key, w.RequestId = plan.SpillID(w.Key, w.RequestId), nil
 		k.mu.Unlock()
 		k.attempt()
 		return
@@ -30,10 +30,10 @@ func (k *call) spill() {
 
 	k.learnFromSuccess()
 	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
-	k.c.transact(ctx, txn.Spill(w), k.asked, func(result *seampb.TxnResult, err error) {
+	k.c.transact(ctx, plan.Spill(w), k.asked, func(result *seampb.TxnResult, err error) {
 		if cancel(); err != nil {
 			k.finish(nil, err)
-		} else if resp := txn.SpillResponse(w, result); resp.Error != nil {
+		} else if resp := plan.SpillResponse(w, result); resp.Error != nil {
 			k.finish(nil, errorOf(resp.Error))
 		} else {
 			k.finish(resp, nil)
@@ -47,7 +47,7 @@ func (k *call) repeatIfSpilled(forgotten error) {
 	var id []byte
 	k.mu.Lock()
 	if w := k.req.Write; !k.finished && len(w.GetRequestId()) > 0 && w.Mutation.GetKind() != seampb.Mutation_DELETE_SPAN {
-		id = txn.SpillID(w.Key, w.RequestId)
+		id = plan.SpillID(w.Key, w.RequestId)
 	}
 	k.mu.Unlock()
 	if id != nil {

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 // MaxLegs is how many different keys and spans a transaction may name.
-const MaxLegs = txn.MaxLegs
+const MaxLegs = plan.MaxLegs
 
 const (
 	// A node has firstTurn for a transaction, and then twice as long each time, in case the cluster is slow.
@@ -26,7 +26,7 @@ const (
 
 // ErrRequestIDReused means that the request ID names a different request. It
 // is also an ErrInvalid.
-var ErrRequestIDReused = txn.ErrRequestIDReused
+var ErrRequestIDReused = plan.ErrRequestIDReused
 
 // Transact runs a transaction and waits for its result. A failed check or a
 // decline is a result, not an error.
@@ -50,7 +50,7 @@ func (c *Client) transact(ctx context.Context, t *seampb.Txn, asked time.Duratio
 	if t == nil {
 		done(nil, invalid("the transaction is missing"))
 		return
-	} else if err := cmp.Or(checkDate(t.Date), txn.CheckIfLarge(t)); err != nil {
+	} else if err := cmp.Or(checkDate(t.Date), plan.CheckIfLarge(t)); err != nil {
 		done(nil, err)
 		return
 	}

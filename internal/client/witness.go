@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/witness"
+	"github.com/seamkv/seam/internal/client/witness"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/storeenv"
-	"github.com/seamkv/seam/internal/node/backupapi"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/serve/backupapi"
 )
 
 // serveBackups has the node take its part in backup jobs.

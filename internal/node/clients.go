@@ -11,16 +11,16 @@ import (
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/net/rpc"
 	"github.com/seamkv/seam/internal/net/socket"
-	"github.com/seamkv/seam/internal/node/etcdapi"
-	"github.com/seamkv/seam/internal/node/publicapi"
-	"github.com/seamkv/seam/internal/node/server"
-	"github.com/seamkv/seam/internal/node/transactions"
 	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/serve/etcdapi"
+	"github.com/seamkv/seam/internal/serve/publicapi"
+	"github.com/seamkv/seam/internal/serve/server"
+	"github.com/seamkv/seam/internal/serve/transactions"
 )
 
 // local is the way from the etcd API's client to this node's own store.

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/net/transport/proxytest"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 	"github.com/seamkv/seam/internal/testing/testcluster"

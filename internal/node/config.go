@@ -17,8 +17,8 @@ import (
 
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/net/certs"
-	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/storage/pacedelete"
 )
 

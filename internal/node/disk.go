@@ -10,7 +10,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/storeenv"
-	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/membership"
 )
 
 // The data folder holds these, and membership's two small files.

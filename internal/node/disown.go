@@ -9,8 +9,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/node/membership"
-	"github.com/seamkv/seam/internal/ops/inquiry"
+	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/membership/inquiry"
 )
 
 // soleVoterWithin is how long a sole voter has to describe its ranges.

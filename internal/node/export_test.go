@@ -6,7 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/store"
-	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/membership"
 )
 
 // SetAsideUnasked does to a closed node's store what follows once its ranges have spared it as damaged.

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/net/certs"
-	"github.com/seamkv/seam/internal/node/console"
-	"github.com/seamkv/seam/internal/node/publicapi"
+	"github.com/seamkv/seam/internal/serve/console"
+	"github.com/seamkv/seam/internal/serve/publicapi"
 )
 
 // serveHTTP opens --http. With certificates, probes need none, profiles need an

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/quorum"
-	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/cluster/quorum"
+	"github.com/seamkv/seam/internal/membership"
 )
 
 // errUnused is for a store that has never been in a cluster, and may be a copy. A machine

@@ -9,7 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 

@@ -15,15 +15,15 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/kv/arena"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/net/transport"
-	"github.com/seamkv/seam/internal/node/membership"
-	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/serve/server"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 )
 
@@ -274,7 +274,7 @@ func (in *instance) facts() *membership.Facts {
 // served is a store as the gRPC services see it.
 type served struct{ *store.Running }
 
-func (s served) Submit(reqs []room.Request, to server.Responder) { s.SubmitIn(reqs, to) }
+func (s served) Submit(reqs []arena.Request, to server.Responder) { s.SubmitIn(reqs, to) }
 
 func (s served) Leaders() int { return s.Stats().Leaders }
 

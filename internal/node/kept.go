@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/quarantine"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/storeenv"
-	"github.com/seamkv/seam/internal/ops/inquiry"
+	"github.com/seamkv/seam/internal/membership/inquiry"
+	"github.com/seamkv/seam/internal/membership/quarantine"
 )
 
 const (

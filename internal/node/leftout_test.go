@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/membership"
 )
 
 // markRecovered gives a stopped machine's folder the lineage that a recovery in place by an earlier version left.

@@ -13,7 +13,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/net/transport"
-	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/serve/server"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 

@@ -21,19 +21,19 @@ import (
 
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
-	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/preauth"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/net/transport"
-	"github.com/seamkv/seam/internal/node/backupapi"
-	"github.com/seamkv/seam/internal/node/etcdapi"
-	"github.com/seamkv/seam/internal/node/history"
-	"github.com/seamkv/seam/internal/node/server"
-	"github.com/seamkv/seam/internal/node/systemapi"
-	"github.com/seamkv/seam/internal/node/transactions"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/serve/backupapi"
+	"github.com/seamkv/seam/internal/serve/etcdapi"
+	"github.com/seamkv/seam/internal/serve/history"
+	"github.com/seamkv/seam/internal/serve/server"
+	"github.com/seamkv/seam/internal/serve/systemapi"
+	"github.com/seamkv/seam/internal/serve/transactions"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/membership/inquiry"
 	"github.com/seamkv/seam/internal/ops/admin"
-	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
 // A node is ready only once the next may be restarted. So after each start its ranges' leaders must confirm that it

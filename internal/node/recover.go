@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/quarantine"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
-	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/membership/quarantine"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 	"github.com/seamkv/seam/internal/storage/synccounter"

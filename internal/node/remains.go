@@ -16,8 +16,8 @@ import (
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/wire"
-	"github.com/seamkv/seam/internal/node/membership"
-	"github.com/seamkv/seam/internal/ops/inquiry"
+	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/membership/inquiry"
 )
 
 // A store that cannot open waits at the same gate as any other (spare.go). Its word on which keys it

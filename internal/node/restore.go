@@ -14,8 +14,8 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
-	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/serve/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/place"
 )

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/node/membership"
-	"github.com/seamkv/seam/internal/ops/inquiry"
+	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/membership/inquiry"
 )
 
 const retireEvery = 2 * time.Second

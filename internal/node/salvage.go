@@ -13,12 +13,12 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/net/certs"
-	"github.com/seamkv/seam/internal/node/membership"
-	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/serve/server"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/place"
 )

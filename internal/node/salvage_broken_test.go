@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/node/membership"
 )
 
 // restartWithout starts the machines again with some of their files lost.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/node/history"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/serve/history"
 )
 
 // healthEvery is how often a node judges its cluster, so that the log says when ranges could not serve.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/preauth"
-	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/serve/server"
 )
 
 var errNoSeat = errors.New("the node has too many connections")

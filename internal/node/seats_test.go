@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/kv/directory"
+	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/transport"
-	"github.com/seamkv/seam/internal/node/server"
+	"github.com/seamkv/seam/internal/serve/server"
 )
 
 func TestNeitherPortAnswersACertificateThatAPeersClockCallsExpired(t *testing.T) {

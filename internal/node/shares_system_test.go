@@ -20,8 +20,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // pester sends a node a request again and again until ctx ends, and ignores the answers.

@@ -9,10 +9,10 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/membership/inquiry"
 	"github.com/seamkv/seam/internal/ops/admin"
-	"github.com/seamkv/seam/internal/ops/inquiry"
 )
 
 // No store is set aside while a range may need it (R21). Whether it is damaged, gone or

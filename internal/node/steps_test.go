@@ -9,8 +9,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A stepper sends steps of transactions by hand.

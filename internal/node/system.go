@@ -10,9 +10,9 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/system"
-	"github.com/seamkv/seam/internal/node/server"
-	"github.com/seamkv/seam/internal/node/systemapi"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/serve/server"
+	"github.com/seamkv/seam/internal/serve/systemapi"
 )
 
 // serveSystem joins the node to the system keyspace.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/node"
-	"github.com/seamkv/seam/internal/node/membership"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 

@@ -7,7 +7,7 @@
 
 **The cause.** A backup took each page on one replica's word, and only a verdict made it begin anew. A replica that is dropped or refilled gets none.
 
-**The fix.** A page is written only once [two replicas have given the same](../../internal/node/backupapi/agree.go). If they differ, another decides. If none does, the round fails and is tried again. A range's only voter is taken at its word.
+**The fix.** A page is written only once [two replicas have given the same](../../internal/serve/backupapi/agree.go). If they differ, another decides. If none does, the round fails and is tried again. A range's only voter is taken at its word.
 Pages can end at different places, so they are compared as far as the shorter goes. That leaves out the records which either replica has let expire, and those that vouch for no write.
 
 **Weighed, and not built:** treat every voter that is dropped or refilled as one that was found wrong. Each move or long restart would then cost a full backup, and a long repair could keep any from ending. The backups until then would still be wrong.

@@ -103,7 +103,7 @@ A store still cannot open after it loses a whole log, table or folder, two pages
 - **If both have lost a part of their Raft logs,** no fix is possible, as shown above and below.
 - **If their Raft logs are whole, and the third replica is behind where those begin,** none is possible either. The entries between were only in the two engines, so two histories that differ in them leave the same disks.
 - **If their logs are whole and the third replica can catch up from them,** every write survives, and a salvage keeps them all. To go on in place, the two would have to vote. This is not shown to be impossible, and was not built.
-  A store's incarnations and tombstones are in its engine. Without them its log cannot be told from an old copy's, and [a quorum](../../internal/kv/quorum/quorum.go) allows for one such voter, not two. A sync counter could
+  A store's incarnations and tombstones are in its engine. Without them its log cannot be told from an old copy's, and [a quorum](../../internal/cluster/quorum/quorum.go) allows for one such voter, not two. A sync counter could
   vouch for a log until its machine reboots, but that needs a new kind of voter, which has no data and does not know its range's members.
 
 ## What a second look settled

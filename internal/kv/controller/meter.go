@@ -11,9 +11,9 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 const (

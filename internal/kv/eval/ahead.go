@@ -1,8 +1,8 @@
 package eval
 
 import (
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // keysAhead has the lookups of a step's keys wait for memory together, a group at a time. It is only a hint.

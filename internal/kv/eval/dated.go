@@ -2,8 +2,8 @@ package eval
 
 import (
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // Store format 13 kept a dated request ID apart, with its date in place of the first half of its hash.

@@ -3,7 +3,7 @@ package eval
 import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A question with a subject is about what a transaction did to some keys. Only the leader answers it, and that changes nothing (R32).

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	. "github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 func about(key string, subject *seampb.Subject) *seampb.Write {

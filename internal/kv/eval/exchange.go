@@ -5,9 +5,9 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/locks"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A range only locks, reads and stores for a transaction. Its coordinator runs it (R25, R26).

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/arbitrary"
+	"github.com/seamkv/seam/internal/txn/locks"
 )
 
 // Every replica applies whatever validation lets through, and again at each start. So no such write may fail a store,

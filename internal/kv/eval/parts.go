@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A part that finds no lock should be a copy of one that has applied. Nothing else can write between its grant and its

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	. "github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 func (r *replica) expectFate(p steps.Part, want string) {

@@ -3,8 +3,8 @@ package eval
 import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // Preread makes the reads that Write is likely to make, so that they can be fetched

@@ -7,9 +7,9 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // request makes a new call at the key k.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/kv/locks"
+	"github.com/seamkv/seam/internal/txn/locks"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A session's home decides its batches, and touches no key for that (R25, R30). One that it knows nothing of has ended.

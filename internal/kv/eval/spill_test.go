@@ -9,15 +9,15 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/txn/plan"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // asTransaction runs a write as its coordinator would at a timestamp, once its key has spilled.
-func asTransaction(t *testing.T, w *seampb.Write, cell txn.Cell, ts int64) (*seampb.Response, *seampb.RequestStatus, txn.Cell) {
-	var p txn.Plan
-	var run txn.Run
-	check(t, p.Make(txn.Spill(w)))
+func asTransaction(t *testing.T, w *seampb.Write, cell plan.Cell, ts int64) (*seampb.Response, *seampb.RequestStatus, plan.Cell) {
+	var p plan.Plan
+	var run plan.Run
+	check(t, p.Make(plan.Spill(w)))
 	run.Begin(&p)
 	run.See(0, w.Key, &cell)
 	goesAhead := run.Decide()
@@ -25,25 +25,25 @@ func asTransaction(t *testing.T, w *seampb.Write, cell txn.Cell, ts int64) (*sea
 	switch kind, value := run.Change(0, new([]byte)); {
 	case !goesAhead, kind == seampb.Step_READ:
 	case kind == seampb.Step_DELETE:
-		cell = txn.Cell{}
+		cell = plan.Cell{}
 	default:
 		cell.Write(kind, value, ts)
 	}
 	status, err := statusOfTransaction(steps.AppendRecord(nil, 0, &run.Outcome), nil)
 	check(t, err)
-	return txn.SpillResponse(w, p.Result(&run.Outcome, false)), status, cell
+	return plan.SpillResponse(w, p.Result(&run.Outcome, false)), status, cell
 }
 
 // bothWays applies a write to a replica, and requires the same of it as a transaction.
 func (r *replica) bothWays(t *testing.T, w *seampb.Write) *seampb.Response {
 	t.Helper()
-	before := txn.CellOf(r.get(string(w.Key)))
+	before := plan.CellOf(r.get(string(w.Key)))
 	want := r.apply(w)
 	got, status, after := asTransaction(t, w, before, r.Closed)
 	if !got.EqualVT(want) {
 		t.Fatalf("%.600v\nis answered %.300v\nand as a transaction %.300v", w, want, got)
 	}
-	if left := txn.CellOf(r.get(string(w.Key))); !bytes.Equal(left.Value, after.Value) ||
+	if left := plan.CellOf(r.get(string(w.Key))); !bytes.Equal(left.Value, after.Value) ||
 		[...]int64{left.Modified, left.Created, left.Version} != [...]int64{after.Modified, after.Created, after.Version} {
 		t.Fatalf("%.600v\nleaves %.20v, and as a transaction %.20v", w, left, after)
 	}
@@ -107,7 +107,7 @@ func TestLargestWritesGetTheSameAnswersAsTransactions(t *testing.T) {
 		putLarge(nil), putLarge(nil, &seampb.Condition{Value: large}), putLarge(putLarge(nil), never), putLarge(add(1), never), touch, putLarge(touch, never),
 	} {
 		w := &seampb.Write{Key: bytes.Repeat([]byte("k"), keys.MaxKeySize), Mutation: m, RequestId: fmt.Append(nil, i), WantPrevious: true}
-		if err := txn.CheckSpill(w); err != nil {
+		if err := plan.CheckSpill(w); err != nil {
 			t.Errorf("write %d: %v", i, err)
 		} else {
 			r.bothWays(t, w)

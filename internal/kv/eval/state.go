@@ -7,8 +7,8 @@
 package eval
 
 import (
-	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/locks"
 )
 
 // State is what a range must remember between writes, besides its data.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/kv/locks"
 	. "github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/txn/locks"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 var ours, theirs = New("home", 1), New("home", 2)

@@ -6,14 +6,14 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldeval"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldholds"
 	"github.com/seamkv/seam/internal/kv/legacy/internal/oldpb"
-	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/locks"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // An attempt of format 13 becomes a legacy session that has ended. Each of its holds becomes a lock, and its

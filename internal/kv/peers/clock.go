@@ -4,11 +4,11 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 const (
-	// Margin is how far ahead of the cluster's clock a range's time may be raised.
-	Margin = int64(500 * time.Millisecond)
 	// ClockPeers is how many other machines it takes to outvote a store's own.
 	ClockPeers = 2
 	// wordLasts is how long a word on the time counts, and how far past it a store's clock may run.
@@ -33,7 +33,7 @@ type Source interface {
 type clock struct {
 	source Source
 	last   atomic.Pointer[reading]
-	// floor is the latest committed timestamp that any store has seen, less Margin. The clock is never earlier.
+	// floor is the latest committed timestamp that any store has seen, less seampb.ClockMargin. The clock is never earlier.
 	floor atomic.Int64
 
 	// The rest is under Table.mu.
@@ -208,7 +208,7 @@ func (t *Table) Time() (now int64, sure bool) {
 // WallTime is what most machines' wall clocks showed at the last vote. Unlike Time, it does not follow ranges that were left in the future.
 func (t *Table) WallTime() (walls int64, sure bool) {
 	r, _, sure := t.clock.readSurely()
-	return r.walls, sure && r.dispute <= Margin // or one clock that is behind could decide
+	return r.walls, sure && r.dispute <= seampb.ClockMargin // or one clock that is behind could decide
 }
 
 // LatestWallTime is no earlier than the true time of the last vote, if only one clock is wrong. It needs no clock to be outvoted.
@@ -239,7 +239,7 @@ func (t *Table) Limit() int64 {
 	if r.alone {
 		now += r.dispute
 	}
-	return now + Margin
+	return now + seampb.ClockMargin
 }
 
 // Latest is the time for what must not seem older than it is. It is Now, unless
@@ -252,16 +252,16 @@ func (t *Table) Latest() int64 {
 	return now + r.dispute
 }
 
-// Future reports whether a timestamp is surely more than Margin ahead of the true time, and
+// Future reports whether a timestamp is surely more than seampb.ClockMargin ahead of the true time, and
 // of any store that goes by its own clock, which may just have given that timestamp out.
 func (t *Table) Future(timestamp int64) bool {
 	r, now, sure := t.clock.readSurely()
-	return sure && timestamp > now+r.dispute+r.delay+tolerance+Margin+r.spread
+	return sure && timestamp > now+r.dispute+r.delay+tolerance+seampb.ClockMargin+r.spread
 }
 
 // Committed tells the clock of a timestamp that a range has reached, and returns Now.
 func (t *Table) Committed(timestamp int64) int64 {
-	t.clock.raiseFloor(timestamp - Margin)
+	t.clock.raiseFloor(timestamp - seampb.ClockMargin)
 	return t.Now()
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -450,7 +451,7 @@ func TestClocksThatWereSetBackCallNoCommittedTimeTheFuture(t *testing.T) {
 				w.run(Interval)
 				leader := w.stores[random.IntN(len(w.stores))]
 				if now, sure := leader.Time(); sure && !leader.paused {
-					at := now + random.Int64N(2)*Margin
+					at := now + random.Int64N(2)*seampb.ClockMargin
 					committed = max(committed, at)
 					leader.Committed(at)
 				}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -128,7 +129,7 @@ func count(words []word, known int64) tally {
 		if w.kept < known-int64(Overrun) { // it has just started, or was paused
 			w.kept = known
 		}
-		if lag := words[0].kept - w.kept; 0 < lag && lag <= Margin { // or every vote would lose the network's delay
+		if lag := words[0].kept - w.kept; 0 < lag && lag <= seampb.ClockMargin { // or every vote would lose the network's delay
 			w.kept += lag
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 

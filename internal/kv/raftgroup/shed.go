@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/quorum"
 )
 
 // A leader may have logged writes for which its followers then have no room. Deletes and reads would wait behind those for good.

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/directory"
-	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/cluster/directory"
+	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 

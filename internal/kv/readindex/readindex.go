@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/storeenv"

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 

@@ -3,7 +3,7 @@ package salvage
 import (
 	"slices"
 
-	"github.com/seamkv/seam/internal/kv/quorum"
+	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 

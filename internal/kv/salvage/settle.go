@@ -8,8 +8,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/kv/locks"
+	"github.com/seamkv/seam/internal/txn/locks"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A transaction is acknowledged only once all its Unlocks have applied, so sound spans have all its writes, whatever

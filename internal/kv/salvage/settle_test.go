@@ -13,11 +13,11 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A payment adds 1 to "a" and to "b", which are in two ranges. Its request ID is in the first range, or in a third.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/recovery"
 	"github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/txn/recovery"
 )
 
 // meteredRecoverer counts the bytes of the parts that recoveries send.

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/recovery"
-	"github.com/seamkv/seam/internal/kv/coordinator"
+	"github.com/seamkv/seam/internal/txn/coordinator"
+	"github.com/seamkv/seam/internal/txn/recovery"
 )
 
 // These tests are of a coordinator that outlives all the stores, whose disks may be put back meanwhile.

@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/room"
+	"github.com/seamkv/seam/internal/kv/arena"
 )
 
 // connection stands for a client's: it keeps nothing of a response but its encoding.
 type connection struct {
 	out      []byte
 	ends     []int
-	requests []room.Request
+	requests []arena.Request
 }
 
 func (c *connection) Respond(r *seampb.Response) {
@@ -34,7 +34,7 @@ func (c *connection) RespondAll(responses []*seampb.Response) {
 func (c *connection) submit(t testing.TB, s *steppedStore, encoded [][]byte) {
 	c.out, c.ends, c.requests = c.out[:0], c.ends[:0], c.requests[:0]
 	for _, data := range encoded {
-		request, ok := room.Decode(data)
+		request, ok := arena.Decode(data)
 		if !ok {
 			t.Fatal("a request got no room")
 		}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/placement"
 )
 
 // meetWithin is how long a store that starts gives other machines to be heard, before it goes by its own clocks.

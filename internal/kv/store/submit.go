@@ -5,10 +5,10 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/arena"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
-	"github.com/seamkv/seam/internal/kv/room"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -32,12 +32,12 @@ var routings = sync.Pool{New: func() any { return new(routing) }}
 
 // Submit is SubmitIn for requests that lie in no room.
 func (s *Store) Submit(requests []*seampb.Request, to Responder) {
-	s.SubmitIn(room.Outside(requests...), to)
+	s.SubmitIn(arena.Outside(requests...), to)
 }
 
 // SubmitIn takes requests from clients. It keeps them and their rooms, but not the slice. Reads of
 // one key are done on the caller's goroutine, and never wait for a worker or the disk.
-func (s *Store) SubmitIn(requests []room.Request, to Responder) {
+func (s *Store) SubmitIn(requests []arena.Request, to Responder) {
 	r := s.beginRouting()
 	defer r.end()
 	for _, request := range requests {

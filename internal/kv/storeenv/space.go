@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // Space is how much room a store's disk has. It must never run out altogether,

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/seamkv/seam/internal/kv/room"
+	"github.com/seamkv/seam/internal/kv/arena"
 )
 
 // Entries carry their proposer's checksum. Those of the network and the log are taken anew at each
@@ -68,7 +68,7 @@ func leadingBytes(data []byte, field byte) (value []byte) {
 type WritesDecoder struct {
 	entry Writes
 	// The first of rooms are those of the entry's writes.
-	rooms []*room.Write
+	rooms []*arena.Write
 }
 
 // maxIdleRooms is the most writes whose room a decoder keeps.
@@ -79,7 +79,7 @@ var errMalformed = errors.New("malformed writes")
 // Decode returns writes that alias data, and are valid until the next call.
 func (d *WritesDecoder) Decode(data []byte) (*Writes, error) {
 	for _, w := range d.rooms[:len(d.entry.Writes)] {
-		*w = room.Write{}
+		*w = arena.Write{}
 	}
 	if d.entry = (Writes{Writes: d.entry.Writes[:0]}); len(d.rooms) > maxIdleRooms {
 		d.rooms, d.entry.Writes = nil, nil
@@ -107,7 +107,7 @@ func (d *WritesDecoder) decodeField(field protowire.Number, kind protowire.Type,
 	_, _, tag := protowire.ConsumeTag(data)
 	body, _ := protowire.ConsumeBytes(data[tag:])
 	if len(d.rooms) == len(d.entry.Writes) {
-		d.rooms = append(d.rooms, new(room.Write))
+		d.rooms = append(d.rooms, new(arena.Write))
 	}
 	w := d.rooms[len(d.entry.Writes)]
 	d.entry.Writes = append(d.entry.Writes, &w.Write)

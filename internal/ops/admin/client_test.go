@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/ops/inquiry"
+	"github.com/seamkv/seam/internal/membership/inquiry"
 )
 
 // reusedAddress answers for whichever cluster it was last given.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/kv/directory"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/directory"
+	"github.com/seamkv/seam/internal/cluster/placement"
 )
 
 // descriptor has a voter for each letter. One that "+" follows is joining, and one that "-" follows is leaving.

@@ -23,10 +23,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // nodeMemory is node.memory. The plan allows a quarter more, and an attack is called off at farTooMuch.

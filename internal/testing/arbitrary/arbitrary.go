@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // Keys are all that the writes give values to.

@@ -18,29 +18,32 @@ const module = "github.com/seamkv/seam/"
 
 // layers are the top folders, less any "internal/". Each may import only itself and those
 // before it, so nothing in the product imports testing.
-var layers = strings.Fields(`base api clientlogic storage kv net client ops ledger node cli cmd/seam
+var layers = strings.Fields(`base api cluster txn storage kv net membership client ops ledger serve node cli cmd/seam
 	testing cmd deploy scripts bench examples`)
 
-// upward lists the imports that go against the layers. Package inquiry is pure, and in the core.
-var upward = map[string]string{"internal/kv/quarantine": "internal/ops/inquiry"}
-
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`version prefetch yield keys memory seampb steps recovery room retry scan feed txn witness settings wire quorum directory placement system health inquiry peers coordinator pagecache logparity enginefs offheap pointread mvcc locks eval staging raftlog storeenv rangestate oldpb oldholds oldeval legacy raftgroup backup salvage controller lifecycle apply consistency admission replica readindex transfer store quarantine`)
+var core = strings.Fields(`base/version base/prefetch base/keys base/memory api/seampb txn/steps txn/recovery kv/arena client/retry client/scan client/feed
+	txn/plan client/witness base/settings kv/wire cluster/quorum cluster/directory cluster/placement kv/system ops/health
+	membership/inquiry kv/peers txn/coordinator storage/pagecache storage/logparity storage/enginefs storage/offheap storage/pointread
+	storage/mvcc txn/locks kv/eval kv/snapshot/staging storage/raftlog kv/storeenv kv/rangestate kv/legacy/internal/oldpb
+	kv/legacy/internal/oldholds kv/legacy/internal/oldeval kv/legacy kv/raftgroup storage/backup kv/salvage kv/controller
+	kv/replica/lifecycle kv/replica/apply kv/replica/consistency kv/replica/admission kv/replica kv/readindex kv/snapshot/transfer
+	kv/store membership/quarantine`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":    "seampb client certs directory frame hedge keys prefetch retry scan feed sleep socket txn witness",
-	"etcdapi":   "seampb client certs keys memory rpc sleep",
-	"publicapi": "apipb seampb client certs keys memory rpc sleep",
-	"apipb":     "",
-	"admin":     "seampb backup directory hedge inquiry keys restore salvage sleep",
-	"restore":   "seampb backup keys",
-	"audit":     "seampb admin keys",
-	"console":   "seampb admin keys",
-	"local":     "certs",
-	"checker":   "precedence",
-	"replay":    "apipb seampb checker client precedence",
+	"client":          "api/seampb client net/certs cluster/directory net/frame base/hedge base/keys base/prefetch client/retry client/scan client/feed base/sleep net/socket txn/plan client/witness",
+	"serve/etcdapi":   "api/seampb client net/certs base/keys base/memory net/rpc base/sleep",
+	"serve/publicapi": "api/apipb api/seampb client net/certs base/keys base/memory net/rpc base/sleep",
+	"api/apipb":       "",
+	"ops/admin":       "api/seampb storage/backup cluster/directory base/hedge membership/inquiry base/keys ops/restore kv/salvage base/sleep",
+	"ops/restore":     "api/seampb storage/backup base/keys",
+	"ops/audit":       "api/seampb ops/admin base/keys",
+	"serve/console":   "api/seampb ops/admin base/keys",
+	"ops/local":       "net/certs",
+	"testing/checker": "testing/checker/precedence",
+	"testing/replay":  "api/apipb api/seampb testing/checker client testing/checker/precedence",
 }
 
 // realRuntime lists the files of the core that may use real clocks and goroutines. The
@@ -51,7 +54,7 @@ var realRuntime = []string{"internal/kv/store/run.go", "internal/storage/backup/
 type file struct {
 	*ast.File
 	path string
-	// pkg is the name of its folder.
+	// pkg is its folder, less any "internal/".
 	pkg   string
 	place func(ast.Node) token.Position
 }
@@ -69,7 +72,7 @@ func sources(t *testing.T) (files []file) {
 		f, err := parser.ParseFile(set, name, text, parser.ParseComments)
 		if err == nil && !ast.IsGenerated(f) {
 			place := func(n ast.Node) token.Position { return set.Position(n.Pos()) }
-			files = append(files, file{f, name, path.Base(path.Dir(name)), place})
+			files = append(files, file{f, name, strings.TrimPrefix(path.Dir(name), "internal/"), place})
 		}
 		return err
 	})
@@ -103,7 +106,7 @@ func TestLayersDependOneWay(t *testing.T) {
 		}
 		for spec, imported := range f.imports {
 			imported, ours := strings.CutPrefix(imported, module)
-			if ours && layerOf(imported) > layerOf(folder) && upward[folder] != imported {
+			if ours && layerOf(imported) > layerOf(folder) {
 				t.Errorf("%v: %s is in a higher layer", f.place(spec), imported)
 			}
 		}
@@ -119,8 +122,8 @@ func TestPackagesImportOnlyWhatTheyMay(t *testing.T) {
 		}
 		for spec, imported := range f.imports {
 			imported, ours := strings.CutPrefix(imported, module)
-			imported = path.Base(imported)
-			if ours && (bound && !slices.Contains(allowed, imported) || imported == "cli" && f.pkg != "seam") {
+			imported = strings.TrimPrefix(imported, "internal/")
+			if ours && (bound && !slices.Contains(allowed, imported) || imported == "cli" && f.pkg != "cmd/seam") {
 				t.Errorf("%v: %s may not import %s", f.place(spec), f.pkg, imported)
 			}
 		}

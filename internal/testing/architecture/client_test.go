@@ -38,11 +38,11 @@ func TestPublicClientIsUpToDate(t *testing.T) {
 }
 
 func TestNodeAndPublicClientDoNotImportEachOther(t *testing.T) {
-	if strings.Contains(goCommand(t, "list", "-deps", "../internal/node/..."), module+"client\n") {
+	if strings.Contains(goCommand(t, "list", "-deps", "../internal/node/...", "../internal/serve/..."), module+"client\n") {
 		t.Error("the node imports the public client: use internal/client")
 	}
 	for imported := range strings.Lines(goCommand(t, "list", "-deps", "-test", ".")) {
-		for _, banned := range strings.Fields("seam/internal/node seam/internal/storage pebble etcd minio prometheus hashicorp") {
+		for _, banned := range strings.Fields("seam/internal/node seam/internal/serve seam/internal/membership seam/internal/storage pebble etcd minio prometheus hashicorp") {
 			if strings.Contains(imported, banned) {
 				t.Errorf("the public client or its examples import %s", imported)
 			}

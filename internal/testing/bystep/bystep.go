@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // Session makes its steps.

@@ -11,7 +11,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	impl "github.com/seamkv/seam/internal/client"
-	"github.com/seamkv/seam/internal/node/transactions"
+	"github.com/seamkv/seam/internal/serve/transactions"
 	"github.com/seamkv/seam/internal/testing/checker"
 )
 

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/net/frame"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A burden is sound requests that cost the node far more than they cost to send. So many

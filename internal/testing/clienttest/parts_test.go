@@ -9,9 +9,9 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	impl "github.com/seamkv/seam/internal/client"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
 	"github.com/seamkv/seam/internal/testing/bystep"
 	"github.com/seamkv/seam/internal/testing/testcluster"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // sendStep sends one over a connection, as a coordinator does to a range that another node leads.

@@ -10,8 +10,8 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/testing/testcluster"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 func TestOneRequestIDPaysOnceWhateverItsDates(t *testing.T) {
@@ -47,7 +47,7 @@ func fillWithRequestIDs(t *testing.T, c *client.Client, key []byte) (adds int64)
 		if check(t, err); adds%50 != 0 {
 			continue
 		}
-		other := &seampb.Txn{RequestId: txn.SpillID(key, []byte(id))}
+		other := &seampb.Txn{RequestId: plan.SpillID(key, []byte(id))}
 		if _, err = c.Transact(t.Context(), other); errors.Is(err, client.ErrRequestIDReused) {
 			return adds
 		}

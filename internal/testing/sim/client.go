@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/retry"
-	"github.com/seamkv/seam/internal/kv/directory"
-	"github.com/seamkv/seam/internal/kv/room"
+	"github.com/seamkv/seam/internal/client/retry"
+	"github.com/seamkv/seam/internal/cluster/directory"
+	"github.com/seamkv/seam/internal/kv/arena"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
 )
 
@@ -254,17 +254,17 @@ func (call *Call) submit(to *Node, request *seampb.Request, reply func(*seampb.R
 	}
 	p.offer(otherWork, func() {
 		p.unanswered++
-		p.store.SubmitIn([]room.Request{inRoom(request)}, &responder{call: call, from: p, reply: reply, witnessed: request.Read.GetWitnessed()})
+		p.store.SubmitIn([]arena.Request{inRoom(request)}, &responder{call: call, from: p, reply: reply, witnessed: request.Read.GetWitnessed()})
 	})
 }
 
 // inRoom gives a request a room if a connection would. One that the store uses after its release has been wiped.
-func inRoom(request *seampb.Request) room.Request {
+func inRoom(request *seampb.Request) arena.Request {
 	data, _ := request.MarshalVT()
-	if r, ok := room.Decode(data); ok {
+	if r, ok := arena.Decode(data); ok {
 		return r
 	}
-	return room.Request{Request: request}
+	return arena.Request{Request: request}
 }
 
 // A responder judges an answer as it leaves the store, so also those that are lost.

@@ -6,8 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 )
 
 // In a run with Config.WrongClock, one node's wall clock is wrong by up to years, either
@@ -17,7 +16,7 @@ import (
 const (
 	year = 8760 * time.Hour
 	// aheadAtMost is how far ahead of the true time that may leave a range.
-	aheadAtMost = time.Duration(peers.Margin) + 2*time.Second
+	aheadAtMost = time.Duration(seampb.ClockMargin) + 2*time.Second
 )
 
 // wrongClock is what such a run remembers.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/placement"
-	"github.com/seamkv/seam/internal/kv/quarantine"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/membership/quarantine"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/feed"
+	"github.com/seamkv/seam/internal/client/feed"
 )
 
 // FirstFeedSeed and the billion seeds after it have feeds follow their storms.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/store"
-	"github.com/seamkv/seam/internal/node/membership"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 

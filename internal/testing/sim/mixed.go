@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/version"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 )
 
 // FirstMixedSeed and the billion seeds after it combine the faults that the other bands keep apart.

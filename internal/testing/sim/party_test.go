@@ -11,7 +11,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 func expectAllServed(t *testing.T, c *Cluster, calls []*Call) {
@@ -139,7 +139,7 @@ func (m serialModel) play(t *testing.T, asked *seampb.Txn, got *seampb.TxnResult
 // tooLargeToShare adds so many keys to a step that no two such transactions make a party.
 func (c *Cluster) tooLargeToShare(span *seampb.Step) *seampb.Txn {
 	t := &seampb.Txn{Then: []*seampb.Step{span}}
-	for range txn.MaxLegs / 2 {
+	for range plan.MaxLegs / 2 {
 		t.Then = append(t.Then, &seampb.Step{Key: fmt.Appendf(nil, "%s%d", span.Key, c.rnd.Uint64())})
 	}
 	return t

@@ -10,12 +10,12 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/version"
-	"github.com/seamkv/seam/internal/clientlogic/recovery"
-	"github.com/seamkv/seam/internal/kv/directory"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/directory"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
+	"github.com/seamkv/seam/internal/txn/recovery"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/scan"
+	"github.com/seamkv/seam/internal/client/scan"
 )
 
 // FirstQueueSeed and the billion seeds after it run with Config.Queues.

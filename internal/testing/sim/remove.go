@@ -6,7 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/ops/inquiry"
+	"github.com/seamkv/seam/internal/membership/inquiry"
 )
 
 // The operator here removes nodes whenever package inquiry allows it, however bad the

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )

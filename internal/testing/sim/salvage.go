@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // salvaged is the files of a salvage, and its report.

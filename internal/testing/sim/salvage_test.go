@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/placement"
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )

@@ -10,7 +10,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/clientlogic/scan"
+	"github.com/seamkv/seam/internal/client/scan"
 )
 
 // slowToSeal is a caller whose fences must last a while, as those of a wide scan must on a slow machine.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/scan"
+	"github.com/seamkv/seam/internal/client/scan"
 )
 
 // countsSeals is a slow caller that counts its attempts.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/version"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/kv/coordinator"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
+	"github.com/seamkv/seam/internal/txn/coordinator"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // stepLimit is how long a step is retried.

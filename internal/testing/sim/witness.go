@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/witness"
+	"github.com/seamkv/seam/internal/client/witness"
 )
 
 // witnesses picks whom to ask about a read. No choice may make an answer wrong, so half of

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/room"
+	"github.com/seamkv/seam/internal/kv/arena"
 )
 
 // Responder receives the response to a request exactly once, on any goroutine.
@@ -19,7 +19,7 @@ type Call struct {
 	Request *seampb.Request
 	To      Responder
 	// Room, unless it is nil, holds the request. The call owns it, and its responder keeps no response.
-	Room *room.Room
+	Room *arena.Room
 	// Fetched is set once its data has been fetched. That is done once at most, so that it ends.
 	Fetched bool
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/locks"
+	"github.com/seamkv/seam/internal/txn/locks"
 )
 
 // A scan needs all its ranges fenced at once, and a transaction needs all of its own unfenced. If each crowded range took turns by

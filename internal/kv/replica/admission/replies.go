@@ -2,7 +2,7 @@ package admission
 
 import (
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/room"
+	"github.com/seamkv/seam/internal/kv/arena"
 )
 
 // A BulkResponder takes the responses to many calls that have rooms, for little more than the cost of one.
@@ -17,7 +17,7 @@ const gatheredValue = 4 << 10
 type Replies struct {
 	to        BulkResponder
 	responses []*seampb.Response
-	rooms     []*room.Room
+	rooms     []*arena.Room
 }
 
 // Add is c.Respond, but may put that off until Send.

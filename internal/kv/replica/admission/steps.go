@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/clientlogic/steps"
-	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/txn/locks"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A step of a session never waits for a lock or a fence, and nothing keeps its Unlocks or a Commit out of the log, since

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/locks"
+	"github.com/seamkv/seam/internal/txn/locks"
 )
 
 // A leader looks after the sessions whose coordinators seem to be gone. No answer depends

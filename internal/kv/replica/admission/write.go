@@ -8,7 +8,6 @@ import (
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
-	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -36,7 +35,7 @@ func (q *Queue) handleWrite(c Call) {
 		q.handleStep(c)
 	case w.Subject != nil && !q.env.Versions.MayWrite(version.Strict):
 		q.refuse(c, seampb.Error_REFUSED, "the question needs cluster version 3")
-	case w.Replay && w.Born > max(now+peers.Margin, q.machine.Data.Closed) && !q.env.Peers.Future(w.Born):
+	case w.Replay && w.Born > max(now+seampb.ClockMargin, q.machine.Data.Closed) && !q.env.Peers.Future(w.Born):
 		c.blameless = true
 		q.awaitTime(c) // a refusal of its birth would be final
 	case len(q.writes) >= maxWaiting, q.env.Engine.Overloaded():
@@ -95,7 +94,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 			q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 			return true
 		}
-		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+peers.Margin, q.machine.Data.Closed) && c.Request.Write.Step == nil
+		early := max(c.Request.Write.Born, c.Request.Write.Date) > max(now+seampb.ClockMargin, q.machine.Data.Closed) && c.Request.Write.Step == nil
 		if early {
 			q.refuse(c, seampb.Error_BAD_BIRTH, "the write's birth or date is ahead of the clock")
 		}

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/locks"
 )
 
 // lockRecords keeps a replica's locks and sessions in the engine, in the same batch as its progress (R31).

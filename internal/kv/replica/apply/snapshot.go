@@ -3,10 +3,10 @@ package apply
 import (
 	"math"
 
-	"github.com/seamkv/seam/internal/kv/locks"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/locks"
 )
 
 // Attachment is what a snapshot carries of a range besides the entries under its keys.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/scan"
+	"github.com/seamkv/seam/internal/client/scan"
 	"github.com/seamkv/seam/internal/testing/sim"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/clientlogic/txn"
 	"github.com/seamkv/seam/internal/testing/sim"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 // unjudgedWrite tries the nodes in turn, behind the back of the oracle, for which one
@@ -45,11 +45,11 @@ func namedWrite(s *Script, w *seampb.Write) *seampb.Response {
 	if response := unjudgedWrite(s, w); response.GetError().GetCode() != seampb.Error_SPILL {
 		return response
 	}
-	call := s.NewCoordinator("spill").TransactUnjudged(txn.Spill(w), time.Minute, nil)
+	call := s.NewCoordinator("spill").TransactUnjudged(plan.Spill(w), time.Minute, nil)
 	if call.Wait().Error != nil {
 		return call.Response
 	}
-	return txn.SpillResponse(w, call.Result)
+	return plan.SpillResponse(w, call.Result)
 }
 
 func keepingRequests(keep time.Duration) *Script {

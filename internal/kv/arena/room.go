@@ -1,0 +1,112 @@
+// Package arena decodes the common requests into memory that is used again, and makes no garbage for them.
+//
+// A Room holds one plain request: a read of one key, or a write of one key that is no step of a transaction.
+// It has one owner at a time. That is the connection's reader, and from Submit on the store, which releases
+// it when it has answered. Whoever is given the answer must have finished with it, and with the request, on return.
+//
+// No room has to be released. Whoever cannot tell that nothing points into one leaves it to the collector.
+package arena
+
+import (
+	"sync"
+	"unsafe"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// A Request is one to submit.
+type Request struct {
+	*seampb.Request
+	// Room is where it lies, or nil.
+	Room *Room
+}
+
+// A Room is the memory of one request and, if that is a read, of its response.
+type Room struct {
+	request seampb.Request
+	read    seampb.Read
+	reply   Reply
+	claim   claim
+	write   Write
+	// bytes has the request's encoding, which its strings point into, and then the value that was read.
+	used  int
+	bytes [640]byte
+	// Whichever does not fit there lies in long. That is kept for the next request only if this one has needed it.
+	long []byte
+}
+
+// Size is the memory that the room takes.
+func (r *Room) Size() int64 { return int64(unsafe.Sizeof(*r)) + int64(cap(r.long)) }
+
+// A Write is a write, with memory for the messages that most hold.
+type Write struct {
+	seampb.Write
+	mutation  seampb.Mutation
+	condition seampb.Condition
+	first     [1]*seampb.Condition
+}
+
+// A Reply is a response to a read, with memory for its item.
+type Reply struct {
+	Response seampb.Response
+	Item     seampb.Item
+}
+
+type claim struct {
+	seampb.Claim
+	witnesses [8]uint64
+}
+
+var rooms = sync.Pool{New: func() any { return new(Room) }}
+
+// Reply returns an empty reply in the place of any earlier one. Without a room, it is new.
+func (r *Room) Reply() *Reply {
+	if r == nil {
+		return new(Reply)
+	}
+	r.reply = Reply{}
+	if r.reply.Item.Value = r.bytes[r.used:r.used]; len(r.long) == 0 && cap(r.long) > 0 {
+		r.reply.Item.Value = r.long
+	}
+	return &r.reply
+}
+
+// Claim is Reply for the claim that it may have.
+func (r *Room) Claim() *seampb.Claim {
+	var c *claim
+	if r == nil {
+		c = new(claim)
+	} else {
+		c, r.claim = &r.claim, claim{}
+	}
+	c.Witnesses = c.witnesses[:0]
+	return &c.Claim
+}
+
+// Release wipes the room, so that it tells nothing to its next owner, nor to one that has wrongly kept it.
+func (r *Room) Release() {
+	r.wipe()
+	rooms.Put(r)
+}
+
+func (r *Room) wipe() {
+	value := r.reply.Item.Value
+	if len(value) > len(r.bytes)-r.used && len(r.long) == 0 && cap(value) <= Largest {
+		r.long = value
+	}
+	if clear(r.long); len(r.long) == 0 {
+		r.long = nil
+	}
+	r.long = r.long[:0]
+	if r.read.Witnessed {
+		r.claim = claim{}
+	}
+	if r.request.Read != nil {
+		r.read, r.reply = seampb.Read{}, Reply{}
+	}
+	if r.request.Write != nil {
+		r.write = Write{}
+	}
+	r.request, r.used = seampb.Request{}, 0
+	clear(r.bytes[:])
+}

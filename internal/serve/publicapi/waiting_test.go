@@ -1,0 +1,93 @@
+package publicapi_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/serve/publicapi"
+	"github.com/seamkv/seam/internal/testing/bystep"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+func (c *caller) ask(req *seampb.Request) {
+	c.t.Helper()
+	stream, err := seampb.NewKVClient(c.Conn(0)).Stream(c.t.Context())
+	must(c.t, err)
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		must(c.t, stream.Send(&seampb.RequestBatch{Requests: []*seampb.Request{req}}))
+		batch, err := stream.Recv()
+		if must(c.t, err); batch.Responses[0].Error == nil {
+			return
+		}
+	}
+	c.t.Fatalf("%v was never served", req)
+}
+
+func (c *caller) client() *client.Client {
+	kv, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	must(c.t, err)
+	c.t.Cleanup(func() { kv.Close() })
+	return kv
+}
+
+// A range that is closed for a restore ends no session, so a lock with its home there lasts as if that were lost.
+func TestWritesThatWaitLeaveRoomForOthersAnswers(t *testing.T) {
+	c, api := startSmallest(t)
+	must(t, c.client().Split(t.Context(), []byte("z")))
+	c.ask(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: []byte("z"), Restore: &seampb.RestoreStep{Phase: seampb.Restoration_CLOSED}}})
+	c.ask(&seampb.Request{Write: bystep.New("z", 1).Lock("locked")})
+	reading := func(key string) *apipb.Transaction {
+		return &apipb.Transaction{Operations: []*apipb.Operation{{Kind: &apipb.Operation_Get_{Get: &apipb.Operation_Get{Key: key}}}}}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var waiters sync.WaitGroup
+	defer waiters.Wait()
+	defer cancel()
+	for i := range 40 {
+		waiters.Go(func() {
+			for ctx.Err() == nil {
+				if i%2 == 0 {
+					_, _ = api.Commit(ctx, reading("locked"))
+				} else {
+					_, _ = api.Delete(ctx, &apipb.DeleteRequest{Key: "locked", ReturnPrevious: true})
+				}
+			}
+		})
+	}
+	time.Sleep(time.Second) // only so that they ask for their rooms first
+	for served := 0; served < 20; {
+		if _, err := api.Commit(ctx, reading(fmt.Sprint("free", served))); err == nil {
+			served++
+		} else if ctx.Err() != nil {
+			t.Fatalf("only %d transactions of other keys were served", served)
+		}
+	}
+}
+
+func TestAnswerOverHTTPOutlastsTheServersWriteTimeout(t *testing.T) {
+	c := start(t, testcluster.Config{Nodes: 1})
+	account := memory.NewPool(1<<30, 1).Open("test", false, func() {}, time.Now())
+	handler, err := publicapi.Handler(c.client(), func(r *http.Request) (context.Context, error) {
+		return certs.WithGrant(memory.WithAccount(r.Context(), account), &certs.Grant{Role: certs.Client}), nil
+	})
+	must(t, err)
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.WriteTimeout = time.Nanosecond
+	server.Start()
+	defer server.Close()
+	resp, err := server.Client().Post(server.URL+"/v1/add", "application/json", strings.NewReader(`{"key":"a","amount":1}`))
+	if must(t, err); resp.Body.Close() != nil || resp.StatusCode != http.StatusOK {
+		t.Errorf("got %v", resp.Status)
+	}
+}

@@ -1,0 +1,211 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/ops/health"
+)
+
+var nodeStates = map[placement.Status]seampb.NodeStatus_State{
+	placement.Live: seampb.NodeStatus_LIVE, placement.Silent: seampb.NodeStatus_SILENT,
+	placement.Dead: seampb.NodeStatus_DEAD, placement.Gone: seampb.NodeStatus_GONE,
+}
+
+// judge describes the cluster as a view of its stores and the directory have it.
+func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
+	nodes := make([]*health.Node, len(view.Members))
+	for i, m := range view.Members {
+		nodes[i] = describe(m)
+	}
+	status := health.Judge(nodes, s.cfg.Directory, view.Cluster, s.replicasAsked())
+	if why := s.refusal(view); why != "" {
+		status.Unavailable = max(status.Unavailable, status.Ranges)
+		status.Findings = slices.Insert(status.Findings, 0, &seampb.Finding{Effect: seampb.Finding_UNAVAILABLE, Reason: why, Count: status.Ranges})
+		for _, n := range status.Nodes {
+			n.Stranded = n.Replicas
+		}
+	}
+	return status
+}
+
+// Untroubled reports that no range can have become unavailable. Unlike Status, it does not look at the ranges.
+func (s *Server) Untroubled() bool {
+	members, err := s.cluster()
+	if err != nil {
+		return false
+	}
+	view := members.View()
+	return s.refusal(view) == "" && !slices.ContainsFunc(view.Members, func(m membership.Member) bool { return m.Status != placement.Gone && !untroubled(m) })
+}
+
+func untroubled(m membership.Member) bool {
+	usage := m.Facts.GetUsage()
+	return usage != nil && m.Status == placement.Live && !m.Unusable && !usage.Stalled && len(usage.Troubles) == 0
+}
+
+// A judgment looks at every range, and every node is asked for one. So each store beyond
+// freeStores makes it last a little longer, and a node's cost does not grow with the cluster.
+const freeStores, judgmentPerStore = 30, 50 * time.Millisecond
+
+type judgment struct {
+	mu     sync.Mutex
+	until  time.Time
+	latest *seampb.StatusResponse
+}
+
+// RecentStatus is Status for what asks again and again. It must not be changed.
+func (s *Server) RecentStatus(ctx context.Context) (*seampb.StatusResponse, error) {
+	j := &s.judgment
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if now := time.Now(); !now.Before(j.until) {
+		status, err := s.Status(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		j.latest, j.until = status, now.Add(time.Duration(len(status.Nodes)-freeStores)*judgmentPerStore)
+	}
+	return j.latest, nil
+}
+
+func (s *Server) replicasAsked() health.Asked {
+	var st *seampb.SystemStatus
+	if s.cfg.System != nil {
+		st = s.cfg.System()
+	}
+	usual := int(settings.Default().Over(st.GetSettings()).Replicas)
+	return func(span keys.Span) int { return int(system.Policies(st.GetPolicies()).For(span, usual).Replicas) }
+}
+
+func describe(m membership.Member) *health.Node {
+	f, u := m.Facts, m.Facts.GetUsage()
+	node := &health.Node{Troubles: u.GetTroubles(), Stalled: u.GetStalled(), NodeStatus: &seampb.NodeStatus{
+		Store: m.Store, Addr: f.GetAddr(), Http: f.GetHttp(), Zone: f.GetZone(), Machine: f.GetMachine(),
+		State: nodeStates[m.Status], Leaving: m.Leaving, Full: f.GetFull(), Unusable: m.Unusable, Displaced: m.Displaced,
+		NewestVersion: f.GetNewestVersion(), Build: f.GetBuild(), WrittenOff: m.WrittenOff && m.Status != placement.Gone,
+	}}
+	if m.Status == placement.Live {
+		node.Draining, node.Load = f.GetDraining(), float64(u.GetLoad())
+		node.OwnSettings, node.HistoryBytes = u.GetOwnSettings(), u.GetHistoryBytes()
+		node.Overloaded, node.OtherCluster = u.GetOverloaded(), u.GetOtherCluster()
+		node.Waiting, node.WaitingFor, node.Doubt = u.GetWaiting(), u.GetWaitingFor(), u.GetDoubt()
+		node.OldDisks, node.LaggingFeed = u.GetOldDisks(), u.GetLaggingFeed()
+		node.Kept, node.KeptBytes, node.Slowness = u.GetKept(), u.GetKeptBytes(), u.GetSlowness()
+	}
+	return node
+}
+
+// overloadShows is how long status tells of a refusal for overload.
+const overloadShows = 2 * time.Second
+
+func (s *Server) noteOverload() { s.overloadedUntil.Store(int64(time.Since(s.epoch) + overloadShows)) }
+
+// Overloaded reports whether the node has lately refused requests as overload, through either API.
+func (s *Server) Overloaded() bool {
+	return int64(time.Since(s.epoch)) < s.overloadedUntil.Load() || s.callers.anyShed(time.Now())
+}
+
+func count[T any](all []T, ok func(T) bool) (n int) {
+	for _, each := range all {
+		if ok(each) {
+			n++
+		}
+	}
+	return n
+}
+
+// readiness remembers a judgment for a moment, since anyone may probe a node, and as often
+// as they like.
+type readiness struct {
+	mu    sync.Mutex
+	until time.Time
+	why   string
+}
+
+// serving returns an error if the ranges leave the node of no use to clients.
+// Only its fellows' troubles or its own can do that, so it seldom needs to judge them all.
+func (s *Server) serving(members *membership.Membership, self uint64, fellows []*seampb.Process) error {
+	view := members.View()
+	troubled := func(p *seampb.Process) bool { m, _ := view.Member(p.Store); return !untroubled(m) }
+	if len(fellows) > 0 && s.refusal(view) == "" && !slices.ContainsFunc(append(fellows, members.Process()), troubled) {
+		return nil
+	}
+	r := &s.readiness
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if began := time.Now(); began.After(r.until) {
+		r.why = health.Useless(s.judge(view), self)
+		r.until = began.Add(min(100*time.Since(began), time.Second)) // so it takes a hundredth of a processor
+	}
+	if r.why != "" {
+		return status.Error(codes.Unavailable, r.why)
+	}
+	return nil
+}
+
+// Status describes the cluster as this node knows it.
+func (s *Server) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusResponse, error) {
+	members, err := s.cluster()
+	if err != nil {
+		return nil, err
+	}
+	resp := s.judge(members.View())
+	resp.Cluster, resp.Version = members.ClusterID(), members.View().Version
+	resp.Closed = s.cfg.Closed != nil && s.cfg.Closed()
+	if s.cfg.System != nil {
+		resp.System, resp.Now = s.cfg.System(), s.sureTime()
+	}
+	if !s.withStore(func(st Store) { resp.Store = st.ID() }) {
+		return nil, errNoStore // its view of the cluster has stopped too
+	}
+	return resp, nil
+}
+
+// Inspect describes this node's replicas.
+func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
+	if err := s.witnessWriteOff(ctx, req); err != nil {
+		return nil, err
+	}
+	if !s.withStore(func(st Store) { resp, err = st.Inspect(req) }) {
+		return nil, errNoStore
+	} else if err != nil {
+		return nil, err
+	}
+	if req.Brief {
+		resp.Replicas = nil
+	}
+	resp.Addr, resp.Draining = s.cfg.Addr, s.Draining()
+	own := s.Activity()
+	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds, resp.Activity.Errors = own.ReadSeconds, own.WriteSeconds, own.Errors
+	resp.DiskBytes, resp.FreeBytes = s.cfg.Disk()
+	resp.HotKeys, resp.ClockOffsetSeconds = s.hot.get(time.Since(s.epoch)), s.ClockOffset().Seconds()
+	members := s.members.Load()
+	resp.WrittenOff = s.writeOffs.all(req.WriteOff, members.View(), time.Now())
+	for _, m := range members.View().Members {
+		if m.Leaving || m.Status == placement.Gone {
+			resp.Departing = append(resp.Departing, m.Store)
+		}
+		if m.Excluded || m.Status == placement.Gone {
+			resp.Gone = append(resp.Gone, m.Store)
+		}
+		resp.Leaving = resp.Leaving || m.Store == resp.Store && m.Leaving
+	}
+	return resp, nil
+}
+
+// History returns what the node remembers of the last hours.
+func (s *Server) History(context.Context, *seampb.HistoryRequest) (*seampb.HistoryResponse, error) {
+	return s.cfg.History.Read(), nil
+}

@@ -1,0 +1,56 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// A value is kept once, however many steps read it, but the answer has it for each.
+func TestStepsThatReadOneValueAgainCannotMakeAHugeAnswer(t *testing.T) {
+	reads := func(n int) []*seampb.Step {
+		return slices.Repeat([]*seampb.Step{{Key: []byte("large"), WantValue: true}}, n)
+	}
+	for _, c := range []struct {
+		then, otherwise int
+		fits            bool
+	}{{2, 0, true}, {2, 300, true}, {3, 0, false}, {300, 0, false}} {
+		var p Plan
+		if err := p.Make(&seampb.Txn{Whole: true, Then: reads(c.then), Otherwise: reads(c.otherwise)}); err != nil {
+			t.Fatal(err)
+		}
+		var r Run
+		r.Begin(&p)
+		r.See(0, []byte("large"), &Cell{Value: make([]byte, keys.MaxValueSize), Version: 1})
+		goesAhead := r.Decide()
+		result := p.Result(&r.Outcome, false)
+		if tooLarge := result.Decline.GetReason() == seampb.Decline_READS_TOO_LARGE; goesAhead != c.fits || tooLarge == c.fits || result.SizeVT() > 2*seampb.MaxSeen {
+			t.Errorf("%+v: the answer has %d bytes, and the decline is %v", c, result.SizeVT(), result.Decline)
+		}
+	}
+}
+
+// No limit counts the scans of a branch that is not taken, or those after a step that declines.
+func TestScansThatDoNotRunGatherNoItems(t *testing.T) {
+	scans := slices.Repeat([]*seampb.Step{{Key: []byte("a"), End: []byte("b"), WantValue: true}}, 1000)
+	for name, request := range map[string]*seampb.Txn{
+		"the other branch": {Whole: true, Otherwise: scans},
+		"after a decline":  {Whole: true, Then: append([]*seampb.Step{{Kind: seampb.Step_FAIL}}, scans...)},
+	} {
+		var p Plan
+		if err := p.Make(request); err != nil {
+			t.Fatal(err)
+		}
+		var r Run
+		r.Begin(&p)
+		for i := range 100 {
+			r.See(0, []byte{'a', byte(i)}, &Cell{Version: 1})
+		}
+		r.Decide()
+		if made := testing.AllocsPerRun(3, func() { p.Result(&r.Outcome, false) }); made > 100 {
+			t.Errorf("%s: the answer took %v allocations", name, made)
+		}
+	}
+}

@@ -1,0 +1,376 @@
+// Package plan says what a transaction means: which keys it names, whether it is valid, what it does
+// to them, and what its caller is told. It is pure. Package txn/coordinator locks the keys and commits.
+package plan
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+// The errors that a coordinator makes. The Go client gives them to its users.
+var (
+	ErrInvalid         = errors.New("invalid request")
+	ErrRefused         = errors.New("refused")
+	ErrUnknownOutcome  = errors.New("outcome unknown")
+	ErrForgotten       = fmt.Errorf("%w", ErrUnknownOutcome)
+	ErrRequestIDReused = fmt.Errorf("%w: the request ID was already used for a different transaction or write", ErrInvalid)
+)
+
+const (
+	// MaxLegs is how many different keys and spans a transaction may name.
+	MaxLegs = 128
+	// maxParts bounds its steps, and likewise its placeholders.
+	maxParts = 1024
+	// maxBytes is enough to swap the largest value for another.
+	maxBytes = 2*keys.MaxValueSize + 64<<10
+	// maxDigits is the most that a number takes as text.
+	maxDigits = 20
+	noLeg     = -1
+	usualLegs = 4
+)
+
+// A Plan is a valid transaction, cut into legs. It must not be copied.
+type Plan struct {
+	Txn *seampb.Txn
+	// Size is about what its writes take.
+	Size int
+	// Legs are in the order in which they were first named. Records refer to them so.
+	Legs []Leg
+	// Name is the leg that is spelled like the request ID, or negative. Fingerprint is of a transaction that has one.
+	Name        int
+	Fingerprint uint64
+
+	// steps are numbered depth first, and so are blocks, which are the Txn and those nested in it.
+	steps []step
+	// empty has the checks of spans that can have no keys.
+	empty                        []check
+	blocks, checks, placeholders uint32
+
+	fewLegs  [usualLegs]Leg
+	fewSteps [usualLegs]step
+}
+
+// A Leg is all that a transaction may do with one key or span.
+type Leg struct {
+	// End is nil for a key. Empty means the end of the keyspace.
+	Key, End []byte
+	// Writes is set if some branch changes it.
+	Writes        bool
+	adds, touches bool
+	report        report
+	checks        []check
+}
+
+// A report is what the result says of the items that a leg finds.
+type report uint8
+
+const (
+	reportNothing report = iota
+	reportMetadata
+	// reportValue leaves out a large one.
+	reportValue
+	// reportWhole gives the value however large, or all the items of a span.
+	reportWhole
+)
+
+type check struct {
+	block, index uint32
+	*seampb.Condition
+}
+
+type step struct {
+	*seampb.Step
+	leg int
+	// block is the one that it nests, if any.
+	block uint32
+	// It runs if every block listed here succeeds, and every one that is listed negated fails.
+	guard []int32
+}
+
+// IsSpan reports whether the leg is of a span, and not of one key.
+func (l *Leg) IsSpan() bool { return l.End != nil }
+
+// Covers reports whether a key is the leg's, or in its span.
+func (l *Leg) Covers(key []byte) bool {
+	if l.IsSpan() {
+		return keys.Span{Start: l.Key, End: l.End}.Contains(key)
+	}
+	return bytes.Equal(l.Key, key)
+}
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
+}
+
+// CheckIfLarge returns the error that a coordinator would, for a transaction so large that a node might not decode it.
+func CheckIfLarge(t *seampb.Txn) error {
+	if t.SizeVT() <= maxParts { // each part, and each level, takes some bytes
+		return nil
+	}
+	return new(Plan).Make(t)
+}
+
+// Make checks a transaction and plans it. The plan keeps it, so it must not change.
+func (p *Plan) Make(t *seampb.Txn) error {
+	p.Txn, p.Legs, p.steps, p.Name = t, p.fewLegs[:0], p.fewSteps[:0], noLeg
+	switch p.Size = t.SizeVT(); {
+	case p.Size > maxBytes:
+		return invalid("the transaction has %d bytes, and the limit is %d", p.Size, maxBytes)
+	case len(t.GetRequestId()) > seampb.MaxRequestIDSize:
+		return invalid("the request ID has %d bytes, and the limit is %d", len(t.RequestId), seampb.MaxRequestIDSize)
+	case t.GetDate() < 0, t.GetDate() != 0 && len(t.RequestId) == 0:
+		return invalid("a date must be a timestamp, and needs a request ID")
+	case t.GetGenerated() && t.Date == 0:
+		return invalid("a generated request ID needs a date")
+	}
+	if err := p.addBlock(t, nil, 0); err != nil {
+		return err
+	}
+	if err := p.checkWrittenOnce(); err != nil {
+		return err
+	}
+	if p.Size += int(p.placeholders) * maxDigits; len(t.RequestId) > 0 {
+		p.Name = p.legOf(t.RequestId, nil)
+		p.Fingerprint = p.fingerprint()
+	} else if len(p.Legs) == 0 { // it still needs a timestamp
+		p.legOf([]byte{0}, nil)
+	}
+	return nil
+}
+
+// Steps yields those of all its branches.
+func (p *Plan) Steps(yield func(*seampb.Step) bool) {
+	for i := range p.steps {
+		if !yield(p.steps[i].Step) {
+			return
+		}
+	}
+}
+
+// Writes reports whether some branch changes a key.
+func (p *Plan) Writes() bool {
+	return slices.ContainsFunc(p.Legs, func(l Leg) bool { return l.Writes })
+}
+
+// Grows reports whether it may store anything but deletes, their record if that keeps no values, and the record of a generated ID.
+func (p *Plan) Grows() bool {
+	keepsValues := func(l Leg) bool { return l.report == reportWhole }
+	return p.Name != noLeg && !p.Txn.Generated && (!p.Writes() || slices.ContainsFunc(p.Legs, keepsValues)) ||
+		slices.ContainsFunc(p.steps, func(s step) bool { return s.leg != noLeg && s.Kind != seampb.Step_READ && s.Kind != seampb.Step_DELETE })
+}
+
+func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
+	p.blocks, p.checks = p.blocks+1, p.checks+uint32(len(t.GetChecks()))
+	block := p.blocks
+	switch {
+	case t == nil:
+		return invalid("the transaction is missing")
+	case depth > seampb.MaxChain:
+		return invalid("transactions are nested more than %d deep", seampb.MaxChain)
+	case p.checks > seampb.MaxConditions:
+		return invalid("the transaction has more than %d checks", seampb.MaxConditions)
+	case depth > 0 && (len(t.RequestId) > 0 || t.Date != 0):
+		return invalid("a nested transaction has no request ID")
+	}
+	for i, c := range t.Checks {
+		if !c.GetCondition().Known() {
+			return invalid("a check has no condition, or an unknown target or relation")
+		}
+		leg, err := p.name(c.Key, c.End)
+		if err != nil {
+			return err
+		}
+		list := &p.empty
+		if leg != noLeg {
+			list = &p.Legs[leg].checks
+		}
+		*list = append(*list, check{block, uint32(i), c.Condition})
+	}
+	if len(t.Checks) == 0 && len(t.Otherwise) == 0 {
+		return p.addSteps(t.Then, guard, depth)
+	}
+	if err := p.addSteps(t.Then, append(slices.Clip(guard), int32(block)), depth); err != nil {
+		return err
+	}
+	return p.addSteps(t.Otherwise, append(slices.Clip(guard), -int32(block)), depth)
+}
+
+func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
+	for _, s := range steps {
+		number := len(p.steps)
+		if p.steps = append(p.steps, step{Step: s, leg: noLeg, guard: guard}); number >= maxParts {
+			return invalid("the transaction has more than %d steps", maxParts)
+		}
+		if s.GetKind() == seampb.Step_NESTED {
+			p.steps[number].block = p.blocks + 1
+			if err := p.addBlock(s.Nested, guard, depth+1); err != nil {
+				return err
+			}
+			continue
+		} else if s.GetKind() == seampb.Step_FAIL {
+			continue
+		}
+		if err := checkStep(s); err != nil {
+			return err
+		}
+		if err := p.checkPlaceholders(s, steps); err != nil {
+			return err
+		}
+		leg, err := p.name(s.Key, s.End)
+		if err != nil {
+			return err
+		} else if leg == noLeg {
+			continue
+		}
+		l := &p.Legs[leg]
+		p.steps[number].leg, l.report = leg, max(l.report, p.reportOf(s))
+		l.Writes, l.adds = l.Writes || s.Kind != seampb.Step_READ, l.adds || s.Kind == seampb.Step_ADD
+		l.touches = l.touches || s.Kind == seampb.Step_TOUCH
+	}
+	return nil
+}
+
+func checkStep(s *seampb.Step) error {
+	switch size := len(s.GetValue()) + maxDigits*len(s.GetPlaceholders()); {
+	case s == nil || s.Kind < seampb.Step_READ || s.Kind > seampb.Step_TOUCH:
+		return invalid("a step is missing, or of an unknown kind")
+	case s.End != nil && s.Kind != seampb.Step_READ && s.Kind != seampb.Step_DELETE:
+		return invalid("only a read or a delete can be of a span")
+	case s.Floor != nil && s.Kind != seampb.Step_ADD:
+		return invalid("only an add takes a floor")
+	case s.Delta != 0 && s.Kind != seampb.Step_ADD, len(s.Value) > 0 && s.Kind != seampb.Step_PUT:
+		return invalid("only an add takes a delta, and only a put a value")
+	case s.MustExist && s.Kind != seampb.Step_ADD:
+		return invalid("only an add can require that its key exists")
+	case len(s.Placeholders) > 0 && s.Kind != seampb.Step_PUT:
+		return invalid("only a put takes placeholders")
+	case size > keys.MaxValueSize:
+		return invalid("the value of %q has %d bytes, and the limit is %d", s.Key, size, keys.MaxValueSize)
+	}
+	return nil
+}
+
+func (p *Plan) checkPlaceholders(s *seampb.Step, beside []*seampb.Step) error {
+	if p.placeholders += uint32(len(s.Placeholders)); p.placeholders > maxParts {
+		return invalid("the transaction has more than %d placeholders", maxParts)
+	}
+	var offset uint32
+	for _, h := range s.Placeholders {
+		added := func(o *seampb.Step) bool { return o.GetKind() == seampb.Step_ADD && bytes.Equal(o.Key, h.Key) }
+		switch {
+		case h == nil || h.Kind < seampb.Placeholder_COMMIT_TIME || h.Kind > seampb.Placeholder_SEQUENCE:
+			return invalid("a placeholder is missing, or of an unknown kind")
+		case h.Offset < offset || int(h.Offset) > len(s.Value):
+			return invalid("a placeholder of %q is out of order, or beyond the value", s.Key)
+		case h.Kind != seampb.Placeholder_COMMIT_TIME && !slices.ContainsFunc(beside, added):
+			return invalid("the value of %q names the counter %q, and no add in the same branch does", s.Key, h.Key)
+		}
+		offset = h.Offset
+	}
+	return nil
+}
+
+// reportOf says what a step needs of its leg. What is too large for that can be read from the
+// history, except by a repeat, which may come later than that lasts (R32).
+func (p *Plan) reportOf(s *seampb.Step) report {
+	switch {
+	case s.Kind == seampb.Step_FAIL, s.Kind == seampb.Step_ADD && !s.WantValue:
+		return reportNothing
+	case s.WantValue && (len(p.Txn.RequestId) > 0 && !p.Txn.Generated || p.Txn.Whole):
+		return reportWhole
+	case s.End != nil:
+		return reportNothing
+	case s.WantValue:
+		return reportValue
+	}
+	return reportMetadata
+}
+
+// name returns the leg of a key or a span, or noLeg if that is an empty span.
+func (p *Plan) name(key, end []byte) (int, error) {
+	switch order := bytes.Compare(key, end); {
+	case end == nil && len(key) == 0:
+		return noLeg, invalid("the key is empty")
+	case end == nil && len(key) > keys.MaxKeySize, max(len(key), len(end)) > keys.MaxKeySize+1:
+		return noLeg, invalid("a key has %d bytes, and the limit is %d", max(len(key), len(end)), keys.MaxKeySize)
+	case len(end) > 0 && order > 0:
+		return noLeg, invalid("the span is reversed: its start %q is after its end %q", key, end)
+	case len(end) > 0 && order == 0:
+		return noLeg, nil
+	}
+	leg := p.legOf(key, end)
+	if len(p.Legs) > MaxLegs {
+		return noLeg, invalid("too many legs: the transaction names more than %d keys and spans", MaxLegs)
+	}
+	return leg, nil
+}
+
+func (p *Plan) legOf(key, end []byte) int {
+	for i := range p.Legs {
+		if l := &p.Legs[i]; bytes.Equal(l.Key, key) && l.IsSpan() == (end != nil) && bytes.Equal(l.End, end) {
+			return i
+		}
+	}
+	p.Legs = append(p.Legs, Leg{Key: key, End: end})
+	return len(p.Legs) - 1
+}
+
+// checkWrittenOnce makes sure that no key gets two versions at the transaction's one timestamp. Deletes make one, and so do adds.
+func (p *Plan) checkWrittenOnce() error {
+	for i, a := range p.steps {
+		for _, b := range p.steps[:i] {
+			if a.leg == noLeg || b.leg == noLeg || a.Kind == seampb.Step_READ || b.Kind == seampb.Step_READ ||
+				a.Kind == b.Kind && (a.Kind == seampb.Step_DELETE || a.Kind == seampb.Step_ADD) {
+				continue
+			}
+			key, other := a, b // one is no delete, and so is of a key
+			if a.End != nil {
+				key, other = b, a
+			}
+			meet := a.leg == b.leg || other.End != nil && p.Legs[other.leg].Covers(key.Key)
+			if meet && !exclusive(a.guard, b.guard) && !p.mayFollow(b, a) {
+				return invalid("the key %q is written twice", key.Key)
+			}
+		}
+	}
+	return nil
+}
+
+// mayFollow reports whether two writes of a key are a put and a delete with no end, which etcd allows. They make one version at most.
+func (p *Plan) mayFollow(earlier, later step) bool {
+	return p.Txn.Ordered && (p.Txn.Generated || len(p.Txn.RequestId) == 0) &&
+		(earlier.wipes() && later.Kind == seampb.Step_PUT || later.wipes() && earlier.Kind != seampb.Step_ADD)
+}
+
+// wipes is for a step that writes.
+func (s step) wipes() bool { return s.End != nil && len(s.End) == 0 }
+
+// WipedAt counts from 1 to the step that deletes a key which an earlier one has put, or is 0.
+func (p *Plan) WipedAt(key []byte, outcome *seampb.Outcome) uint32 {
+	put := false
+	for i := 0; p.Txn.Ordered && i < len(p.steps); i++ {
+		switch s := p.steps[i]; {
+		case !p.changes(s, outcome, key):
+		case s.Kind != seampb.Step_DELETE:
+			put = true
+		case put:
+			return uint32(i + 1)
+		}
+	}
+	return 0
+}
+
+// exclusive reports whether two guards part at the two branches of one block.
+func exclusive(a, b []int32) bool {
+	for i := range min(len(a), len(b)) {
+		if a[i] != b[i] {
+			return a[i] == -b[i]
+		}
+	}
+	return false
+}

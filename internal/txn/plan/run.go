@@ -1,0 +1,284 @@
+package plan
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// A transaction runs in three stages, which all see the state just before it. [Run.See] is shown each key, and tries
+// the checks. [Run.Decide] follows them to a branch, and finds any step that cannot be done. [Run.Change] gives the writes.
+
+// maxReportedValue is the largest value that comes with a result, unless that must be whole.
+const maxReportedValue = 4 << 10
+
+// A Cell is what a key holds. The zero Cell is an absent key.
+type Cell struct {
+	Value                      []byte
+	Modified, Created, Version int64
+}
+
+// CellOf returns an item, or nil, as a cell.
+func CellOf(item *seampb.Item) Cell {
+	return Cell{Value: item.GetValue(), Modified: item.GetModified(), Created: item.GetCreated(), Version: item.GetVersion()}
+}
+
+// Live reports whether the key has a value.
+func (c *Cell) Live() bool { return c.Version > 0 }
+
+func (c *Cell) counter() (counter int64, ok bool) {
+	if !c.Live() {
+		return 0, true
+	}
+	counter, err := strconv.ParseInt(string(c.Value), 10, 64)
+	if err != nil {
+		return 0, false
+	}
+	return counter, true
+}
+
+// Write gives the cell its next version. A touch keeps the value.
+func (c *Cell) Write(kind seampb.Step_Kind, value []byte, timestamp int64) {
+	if !c.Live() {
+		c.Created = timestamp
+	}
+	if c.Modified, c.Version = timestamp, c.Version+1; kind != seampb.Step_TOUCH {
+		c.Value = value
+	}
+}
+
+// A Run is one try at running a plan. It must not be copied.
+type Run struct {
+	Outcome seampb.Outcome
+	plan    *Plan
+	legs    []legRun
+	few     [usualLegs]legRun
+	// seen is the weight of the sightings, and touched that of the values that it writes again.
+	seen, touched int
+}
+
+type legRun struct {
+	// total is the counter, after the adds so far.
+	total int64
+	// version is the key's before the transaction.
+	version          int64
+	live, notCounter bool
+	// weight is that of its sightings, and told is set once a step that runs has returned them whole.
+	weight int
+	told   bool
+	// effect is the last step that changes the leg.
+	effect *seampb.Step
+}
+
+// Begin forgets any earlier run.
+func (r *Run) Begin(p *Plan) {
+	*r = Run{plan: p}
+	r.legs = append(r.few[:0], make([]legRun, len(p.Legs))...)
+	r.Outcome.Call = p.Txn.Call
+}
+
+// Needs says whether a run must be shown the metadata of a leg that is one key, and its value.
+func (p *Plan) Needs(leg int) (item, value bool) {
+	key := p.Legs[leg].Key
+	for i := range p.Legs {
+		if l := &p.Legs[i]; i == leg || l.IsSpan() && l.Covers(key) {
+			item = item || l.IsSpan() || l.Writes || l.report != reportNothing || len(l.checks) > 0
+			value = value || l.NeedsValue()
+		}
+	}
+	return item, value
+}
+
+// NeedsValue reports whether [Run.See] must be given the leg's values.
+func (l *Leg) NeedsValue() bool {
+	return l.adds || l.touches || l.report >= reportValue ||
+		slices.ContainsFunc(l.checks, func(c check) bool { return c.Target == seampb.Condition_VALUE })
+}
+
+// Checks returns how many [Run.See] tries on each of the leg's keys.
+func (l *Leg) Checks() int { return len(l.checks) }
+
+// Wants reports whether more keys of a span could make a difference.
+func (r *Run) Wants(leg int) bool {
+	l := &r.plan.Legs[leg]
+	return l.report == reportWhole && !r.Outcome.SawTooMuch || slices.ContainsFunc(l.checks, func(c check) bool {
+		failed := r.Outcome.FirstFailed(c.block)
+		return failed == nil || failed.Index > c.index
+	})
+}
+
+// See takes what a leg's key holds, or one of the keys in its span.
+func (r *Run) See(leg int, key []byte, c *Cell) {
+	l, found := &r.plan.Legs[leg], &r.legs[leg]
+	if l.IsSpan() && !c.Live() {
+		return
+	}
+	r.try(l.checks, c)
+	if found.live, found.version = c.Live(), c.Version; l.adds {
+		counter, ok := c.counter()
+		found.total, found.notCounter = counter, !ok
+	}
+	if l.touches {
+		r.count(0, len(c.Value))
+	}
+	if l.report == reportNothing || !c.Live() || r.Outcome.SawTooMuch {
+		return
+	}
+	seen := &seampb.Sighting{Leg: uint32(leg), Item: &seampb.Item{Modified: c.Modified, Created: c.Created, Version: c.Version}}
+	switch {
+	case l.IsSpan():
+		seen.Item.Key, seen.Item.Value = key, c.Value
+	case l.report == reportValue && len(c.Value) > maxReportedValue:
+		seen.ValueOmitted, seen.Counter = true, found.total
+	case l.report != reportMetadata:
+		seen.Item.Value = c.Value
+	}
+	r.Outcome.Sightings = append(r.Outcome.Sightings, seen)
+	found.weight += seen.Weight()
+	r.count(seen.Weight(), 0)
+}
+
+// count takes bytes that the transaction has read, and that its batch will carry. Too many decline it.
+func (r *Run) count(seen, touched int) {
+	r.seen, r.touched = r.seen+seen, r.touched+touched
+	if r.Outcome.SawTooMuch || max(r.seen, r.touched) > seampb.MaxSeen {
+		r.seeTooMuch()
+	}
+}
+
+func (r *Run) seeTooMuch() {
+	r.Outcome.Sightings, r.Outcome.SawTooMuch, r.seen, r.touched = nil, true, 0, 0
+}
+
+// retold returns what a step that runs adds to the answer by returning whole what another already has.
+func (r *Run) retold(s step) (weight int) {
+	if s.leg == noLeg || r.plan.reportOf(s.Step) != reportWhole {
+		return 0
+	}
+	l := &r.legs[s.leg]
+	if l.told {
+		weight = l.weight
+	}
+	l.told = true
+	return weight
+}
+
+// Seen is about what the outcome takes.
+func (r *Run) Seen() int { return r.seen + r.touched }
+
+func (r *Run) try(checks []check, c *Cell) {
+	for _, k := range checks {
+		if !k.Holds(c.Value, c.Version, c.Created, c.Modified) {
+			r.Outcome.Fail(&seampb.CheckID{Block: k.block, Index: k.index})
+		}
+	}
+}
+
+// Decide follows once every leg has been seen. It reports whether the transaction goes ahead, or is declined.
+func (r *Run) Decide() bool {
+	p, o := r.plan, &r.Outcome
+	r.try(p.empty, new(Cell))
+	for i := range p.Legs {
+		if l := &p.Legs[i]; l.IsSpan() && !r.legs[i].live { // it counts as one absent key
+			r.try(l.checks, new(Cell))
+		}
+	}
+	again := 0
+	for number, s := range p.steps {
+		if !o.Takes(s.guard) {
+			continue
+		}
+		if s.Kind == seampb.Step_NESTED && o.FirstFailed(s.block) == nil && r.plan.isSpill() {
+			o.NestedHeld = true
+		}
+		if again += r.retold(s); again > seampb.MaxSeen {
+			r.seeTooMuch()
+		}
+		if reason, counter := r.take(s); reason != seampb.Decline_UNSPECIFIED {
+			o.Obstacles = []*seampb.Obstacle{{Step: uint32(number), Reason: reason, Counter: counter}}
+			return false
+		}
+	}
+	return !o.SawTooMuch
+}
+
+// take notes what a step does, or says why it cannot be done.
+func (r *Run) take(s step) (_ seampb.Decline_Reason, counter int64) {
+	if s.Kind == seampb.Step_FAIL {
+		return seampb.Decline_FAILED, 0
+	} else if s.leg == noLeg || s.Kind == seampb.Step_READ {
+		return seampb.Decline_UNSPECIFIED, 0
+	}
+	l := &r.legs[s.leg]
+	if l.effect = s.Step; !l.live && (s.Kind == seampb.Step_TOUCH || s.MustExist) {
+		return seampb.Decline_ABSENT, 0
+	} else if s.Kind != seampb.Step_ADD {
+		return seampb.Decline_UNSPECIFIED, 0
+	}
+	total, belowFloor, overflows := seampb.Add(l.total, s.Delta, s.Floor)
+	switch {
+	case l.notCounter:
+		return seampb.Decline_NOT_A_COUNTER, 0
+	case belowFloor:
+		return seampb.Decline_BELOW_FLOOR, l.total
+	case overflows:
+		return seampb.Decline_OVERFLOW, l.total
+	}
+	l.total = total
+	return seampb.Decline_UNSPECIFIED, 0
+}
+
+// OnlyAdds reports whether the transaction adds to a leg, and has no other use for it, nor any result.
+func (r *Run) OnlyAdds(leg int) bool {
+	l := &r.plan.Legs[leg]
+	return r.legs[leg].effect.GetKind() == seampb.Step_ADD && l.report == reportNothing && len(l.checks) == 0 && leg != r.plan.Name
+}
+
+// Change returns what a transaction that goes ahead does to a leg, once the outcome has its timestamp.
+// The kind is READ if nothing, and the value is that of a PUT or an ADD. It may be appended to room.
+func (r *Run) Change(leg int, room *[]byte) (_ seampb.Step_Kind, value []byte) {
+	s, from := r.legs[leg].effect, len(*room)
+	switch {
+	case s.GetKind() == seampb.Step_ADD:
+		*room = strconv.AppendInt(*room, r.legs[leg].total, 10)
+	case s.GetKind() != seampb.Step_PUT:
+		return s.GetKind(), nil
+	case len(s.Placeholders) == 0:
+		return s.Kind, s.Value
+	default:
+		var done uint32
+		for _, h := range s.Placeholders {
+			*room, done = strconv.AppendInt(append(*room, s.Value[done:h.Offset]...), r.fill(h), 10), h.Offset
+		}
+		*room = append(*room, s.Value[done:]...)
+	}
+	return s.Kind, slices.Clip((*room)[from:])
+}
+
+// Place counts from 1 to the first step that changes a key, or a piece of a span that begins there. It is 0 unless the transaction is ordered.
+// If a put follows that step, it has both their places.
+func (r *Run) Place(key []byte, piece bool) (place uint32) {
+	p := r.plan
+	for i := 0; p.Txn.Ordered && i < len(p.steps); i++ {
+		switch s := p.steps[i]; {
+		case !p.changes(s, &r.Outcome, key) || piece && s.End == nil:
+		case place == 0:
+			place = uint32(i + 1)
+		case s.Kind == seampb.Step_PUT:
+			return seampb.JoinPlaces(uint32(i+1), place)
+		}
+	}
+	return place
+}
+
+func (r *Run) fill(h *seampb.Placeholder) int64 {
+	if h.Kind == seampb.Placeholder_COMMIT_TIME {
+		return r.Outcome.Timestamp
+	}
+	counter := &r.legs[r.plan.legOf(h.Key, nil)]
+	if h.Kind == seampb.Placeholder_BALANCE {
+		return counter.total
+	}
+	return counter.version + 1
+}
