@@ -185,7 +185,7 @@ That covers the last three sections, and the restored bounds. By reading the tes
 | the mutants `R7 one-holder` and `R13 sweep` | The same substitutions, each now named for a test that does not rest on chance. Two other entries follow edits of their lines. |
 | the client's window tests | Stricter: one more demand. |
 
-The same reader went through `internal/storage/pacedelete`, `rpc/hpack.go`, `rpc/admit.go`, `enginefs/room.go`, `node/disk.go` and `replica/roster.go`, which only their authors had read.
+The same reader went through `internal/storage/pacedelete`, `rpc/hpack.go`, `rpc/admit.go`, `enginefs/space.go`, `node/disk.go` and `replica/roster.go`, which only their authors had read.
 None showed a way to a wrong answer or a crash. `room.go` showed [two leaks and a busy loop](bugs.md#compactions-that-a-full-disk-refused-kept-memory-testcompactionsleavethelastofthedisktoflushes).
 That reader mended the leaks (112afa8), and another has since read those lines.
 

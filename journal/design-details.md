@@ -354,7 +354,7 @@ ones. A store fills a bounded number of learners at once, repairs first. A learn
 repair then tries another store.
 
 A disk is never allowed to fill completely, since deleting takes room too (`storeenv/space.go`). The engine frees space a piece at a time, and cuts
-a compaction that does not fit until it does (`mvcc/room.go`). After a restart it learns from its tables what is still to be freed. Overload is stopped at
+a compaction that does not fit until it does (`mvcc/space.go`). After a restart it learns from its tables what is still to be freed. Overload is stopped at
 both ends: a node bounds the requests that it holds, and a client sends a node no more than it has lately got through.
 
 ## Which node runs it

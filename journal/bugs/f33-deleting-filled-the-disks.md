@@ -10,7 +10,7 @@ much was deleted (P41, P54).
 - A compaction that found no room was tried again for ever, and Pebble puts its own ahead of those that are asked for.
 - Nothing was reclaimed until a 64th of the engine was deleted, which on a large disk is more than the reserve.
 
-**The fix** is in `mvcc/room.go`.
+**The fix** is in `mvcc/space.go`.
 
 - Reclaiming takes a piece at a time, of an eighth of the free room at most.
 - Below three reserves of free space, the engine lets go of replaced tables at once. Below one and a half, compactions wait while readers keep more than a memtable's worth of them,

@@ -8,7 +8,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// Largest is the most bytes in the encoding of a request that gets a room.
+// Largest is the most bytes in the encoding of a request that gets an arena.
 const Largest = 16 << 10
 
 // The fields that hold messages.
@@ -19,7 +19,7 @@ const (
 )
 
 // fields is a set of field numbers. A request with any other is not plain, so one that is added to the
-// protocol gets no room until somebody has seen to it that the store keeps none of its bytes.
+// protocol gets no arena until somebody has seen to it that the store keeps none of its bytes.
 type fields [512]bool
 
 func fieldsOf(numbers ...int) (set fields) {
@@ -36,13 +36,13 @@ var (
 	mutationFields = fieldsOf(1, 2, 3, 4, conditionsField, 7)
 )
 
-// Decode returns the request that some bytes encode, in a room that keeps a copy of them.
+// Decode returns the request that some bytes encode, in an arena that keeps a copy of them.
 // It reports false if the request is not plain, or is malformed.
 func Decode(data []byte) (Request, bool) {
 	if len(data) > Largest {
 		return Request{}, false
 	}
-	r := rooms.Get().(*Room)
+	r := arenas.Get().(*Arena)
 	if len(data) <= len(r.bytes) {
 		r.used = copy(r.bytes[:], data)
 		data = r.bytes[:r.used:r.used]
@@ -58,9 +58,9 @@ func Decode(data []byte) (Request, bool) {
 	return Request{&r.request, r}, true
 }
 
-// Each message is cut around the first that it holds, which then lies in the room. The generated code decodes the
+// Each message is cut around the first that it holds, which then lies in the arena. The generated code decodes the
 // pieces in order, and that is the same as decoding the whole.
-func (r *Room) decode(data []byte) bool {
+func (r *Arena) decode(data []byte) bool {
 	p, ok := cut(data, &requestFields, writeField, readField)
 	if !ok || r.request.UnmarshalVTUnsafe(p.before) != nil {
 		return false
@@ -135,7 +135,7 @@ func cut(data []byte, allowed *fields, one, other protowire.Number) (p pieces, o
 	return p, true
 }
 
-// Outside wraps requests that lie in no room.
+// Outside wraps requests that lie in no arena.
 func Outside(requests ...*seampb.Request) []Request {
 	wrapped := make([]Request, len(requests))
 	for i, r := range requests {

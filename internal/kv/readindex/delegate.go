@@ -18,7 +18,7 @@ func (c *Confirmer) Delegate(reading replica.Reading) bool {
 	if needed == 0 || uint32(needed-1) > read.MoreWitnesses {
 		return false
 	}
-	claim := reading.Call.Room.Claim()
+	claim := reading.Call.Arena.Claim()
 	claim.Range, claim.Term = reading.Replica.RangeID(), reading.View.Term
 	for position, m := range members.Members {
 		if m.Incarnation != 0 && among.Has(position) {

@@ -85,7 +85,7 @@ func (r *Replica) take(e raftgroup.Entry) *admission.Proposal {
 func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writes) error {
 	proposal, before := r.take(e), r.machine.State
 	entry := apply.Entry{Position: e.Position, Change: e.Change, Encoded: e.Writes, Writes: writes, Now: r.host.Now()}
-	entry.Responses, entry.Items = proposal.Room()
+	entry.Responses, entry.Items = proposal.Responses()
 	result, err := r.machine.Apply(b, r.host.Scratch(), &entry)
 	if c := e.Change.GetConvert(); c != nil && err == nil {
 		err = r.machine.Convert(r.env.Engine, b, b.Commit, c, entry.Now)

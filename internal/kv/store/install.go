@@ -73,7 +73,7 @@ func (s installer) Witness(h *wire.SnapshotHeader, pinned func(transfer.Witness)
 	w.Post(func() {
 		w.exclusively(func() error {
 			attachment, err := apply.DecodeAttachment(h.Attachment)
-			found := witness{attachment.Comparison(h), s.Store, h}
+			found := comparer{attachment.Comparison(h), s.Store, h}
 			if err == nil { // or it will not be installed
 				for _, held := range s.index.overlapping(h.RangeState.Range.Span()) {
 					held.Value.CompareWith(h, found.Comparison)
@@ -85,14 +85,14 @@ func (s installer) Witness(h *wire.SnapshotHeader, pinned func(transfer.Witness)
 	})
 }
 
-// witness holds a snapshot against each replica that it overlaps (R22). Data that cannot be read says nothing against it.
-type witness struct {
+// comparer holds a snapshot against each replica that it overlaps (R22). Data that cannot be read says nothing against it.
+type comparer struct {
 	*mvcc.Comparison
 	store  *Store
 	header *wire.SnapshotHeader
 }
 
-func (w witness) Add(chunk []byte) error {
+func (w comparer) Add(chunk []byte) error {
 	if err := w.Comparison.Add(chunk); errors.Is(err, mvcc.ErrDiffers) {
 		w.store.env.Logger.Error("a snapshot is refused, as it contradicts this store's data", "error", err)
 		for _, held := range w.store.index.overlapping(w.header.RangeState.Range.Span()) {
@@ -158,30 +158,30 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 		}
 		plan.subsumed = append(plan.subsumed, held.Value)
 	}
-	witness := unheard(desc, plan.subsumed, widest)
+	comparer := unheard(desc, plan.subsumed, widest)
 	if widest != nil && !widest.Handover().MayClear(desc.End, since) {
 		plan.retryUntil = widest.Handover().AnswersDueBy(since)
 		return plan, fmt.Errorf("range %d may have the last copy of the keys beyond it", widest.RangeID())
 	}
-	if witness != nil {
-		plan.retryUntil = witness.Handover().AnswersDueBy(since)
-		return plan, fmt.Errorf("range %d has keys that are yet to be compared", witness.RangeID())
+	if comparer != nil {
+		plan.retryUntil = comparer.Handover().AnswersDueBy(since)
+		return plan, fmt.Errorf("range %d has keys that are yet to be compared", comparer.RangeID())
 	}
 	plan.attachment, err = apply.DecodeAttachment(h.Attachment)
 	return plan, err
 }
 
 // unheard returns a replica that must first compare keys which a snapshot would take from it (R22), or nil. They all set about it.
-func unheard(desc *seampb.Descriptor, subsumed []*replica.Replica, widest *replica.Replica) (witness *replica.Replica) {
+func unheard(desc *seampb.Descriptor, subsumed []*replica.Replica, widest *replica.Replica) (comparer *replica.Replica) {
 	for _, r := range subsumed {
 		if r.Handover().DroppedUnheard(desc) && !r.Handover().HasTestified(nil) {
-			witness = r
+			comparer = r
 		}
 	}
 	if widest != nil && !widest.Handover().HasTestified(desc.End) {
-		witness = widest
+		comparer = widest
 	}
-	return witness
+	return comparer
 }
 
 // maySubsume says why a snapshot may not replace a replica that it overlaps, or nil.

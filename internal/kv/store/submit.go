@@ -30,18 +30,18 @@ type routing struct {
 
 var routings = sync.Pool{New: func() any { return new(routing) }}
 
-// Submit is SubmitIn for requests that lie in no room.
+// Submit is SubmitIn for requests that lie in no arena.
 func (s *Store) Submit(requests []*seampb.Request, to Responder) {
 	s.SubmitIn(arena.Outside(requests...), to)
 }
 
-// SubmitIn takes requests from clients. It keeps them and their rooms, but not the slice. Reads of
+// SubmitIn takes requests from clients. It keeps them and their arenas, but not the slice. Reads of
 // one key are done on the caller's goroutine, and never wait for a worker or the disk.
 func (s *Store) SubmitIn(requests []arena.Request, to Responder) {
 	r := s.beginRouting()
 	defer r.end()
 	for _, request := range requests {
-		c := admission.Call{Request: request.Request, Room: request.Room, To: to}
+		c := admission.Call{Request: request.Request, Arena: request.Arena, To: to}
 		if invalid := eval.Validate(c.Request); invalid != nil {
 			c.Respond(&seampb.Response{Error: invalid})
 		} else if s.Ended() {

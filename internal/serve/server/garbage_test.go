@@ -20,10 +20,10 @@ type thriftyStore struct {
 
 func (s *thriftyStore) Submit(reqs []arena.Request, to Responder) {
 	for _, req := range reqs {
-		reply := req.Room.Reply()
+		reply := req.Arena.Reply()
 		reply.Response.Tag, reply.Response.Item = req.Tag, &reply.Item
 		to.Respond(&reply.Response)
-		req.Room.Release()
+		req.Arena.Release()
 		s.answered++
 	}
 }

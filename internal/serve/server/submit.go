@@ -33,8 +33,8 @@ func (b *budget) price(reqs []arena.Request) price {
 	p := price{n: int64(len(reqs)), least: math.MaxInt64}
 	for _, req := range reqs {
 		cost := b.limit / maxInFlight
-		if req.Room != nil {
-			cost = max(cost, req.Room.Size())
+		if req.Arena != nil {
+			cost = max(cost, req.Arena.Size())
 		}
 		cost += int64(req.Footprint())
 		p.all, p.least = p.all+cost, min(p.least, cost)
@@ -94,7 +94,7 @@ func (t *ticket) Respond(resp *seampb.Response) {
 	}
 }
 
-// RespondAll is only for requests that have rooms, which come by a stream.
+// RespondAll is only for requests that have arenas, which come by a stream.
 func (t *ticket) RespondAll(responses []*seampb.Response) {
 	t.settle(responses...)
 	t.out.RespondAll(responses)

@@ -14,12 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The key and Pebble's two markers say nothing that the manifests do not, so one that is lost can be worked out (R21).
+// The ID and Pebble's two markers say nothing that the manifests do not, so one that is lost can be worked out (R21).
 
-// DeduceKey is ReadKey, unless the key's file is damaged or lost. Every manifest has the comparer's name as its
-// second word, which gives away its mask. The key counts only if the manifest's first record is then sound.
-func DeduceKey(disk vfs.FS, dir, comparer string) (_ Key, deduced bool, _ error) {
-	key, lost := ReadKey(disk, dir)
+// DeduceEngineID is ReadEngineID, unless the ID's file is damaged or lost. Every manifest has the comparer's name as its
+// second word, which gives away its mask. The ID counts only if the manifest's first record is then sound.
+func DeduceEngineID(disk vfs.FS, dir, comparer string) (_ EngineID, deduced bool, _ error) {
+	key, lost := ReadEngineID(disk, dir)
 	if !errors.Is(lost, ErrDamaged) {
 		return key, false, lost
 	}
@@ -35,7 +35,7 @@ func DeduceKey(disk vfs.FS, dir, comparer string) (_ Key, deduced bool, _ error)
 		}
 		seed := unscramble(binary.LittleEndian.Uint64(content[8:])^plain, 1)
 		if (&maskedFile{seed: seed}).mask(content); len(soundRecords(content)) > 0 {
-			return Key(unscramble(seed, xxhash.Sum64String(name))), true, nil
+			return EngineID(unscramble(seed, xxhash.Sum64String(name))), true, nil
 		}
 	}
 	return 0, false, lost
@@ -79,8 +79,8 @@ func (m Marked) List(dir string) ([]string, error) {
 	return append(names, MissingMarkers(names)...), err
 }
 
-// Reinstate durably writes the key's file and some markers.
-func Reinstate(disk vfs.FS, dir string, key Key, markers []string) error {
+// Reinstate durably writes the ID's file and some markers.
+func Reinstate(disk vfs.FS, dir string, key EngineID, markers []string) error {
 	err := key.write(disk, dir)
 	for _, name := range markers {
 		err = errors.Join(err, Replace(disk, disk.PathJoin(dir, name), nil))

@@ -8,7 +8,7 @@
 //   - failStopFS leaves the folder as a crash would have, from the first error on.
 //   - bufferedFS moves tables in large pieces.
 //   - sealedFS ties the pages of tables to their places, and adds their parity.
-//   - roomFS keeps compactions from taking the last of the disk.
+//   - spaceFS keeps compactions from taking the last of the disk.
 package enginefs
 
 import (
@@ -44,16 +44,16 @@ type FS struct {
 }
 
 // New wraps a disk for the engine in dir.
-func New(disk vfs.FS, dir string, key Key, room Room, failure *Failure) *FS {
+func New(disk vfs.FS, dir string, key EngineID, room Space, failure *Failure) *FS {
 	fs := &FS{dir: dir}
-	tables := Sealed(roomFS{disk, dir, room, &fs.Backoff}, key, failure)
+	tables := Sealed(spaceFS{disk, dir, room, &fs.Backoff}, key, failure)
 	fs.logs = &logFS{FS: newFailStopFS(tables, failure, &fs.Backoff), failure: failure}
 	fs.FS = manifestFS{maskedFS{fs.logs, key}, failure}
 	return fs
 }
 
 // Sealed returns a disk that stores tables as an engine does, for those that are made or read outside Pebble.
-func Sealed(disk vfs.FS, key Key, failure *Failure) vfs.FS {
+func Sealed(disk vfs.FS, key EngineID, failure *Failure) vfs.FS {
 	return bufferedFS{sealedFS{disk, key, failure}}
 }
 

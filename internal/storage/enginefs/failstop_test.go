@@ -12,8 +12,8 @@ func (fullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsa
 
 func TestRefusedTableIsNotRemembered(t *testing.T) {
 	var backoff Backoff
-	room := Room{KeepFree: func() int64 { return 1 }, Admit: func() error { return nil }}
-	fs := newFailStopFS(roomFS{fullDisk{vfs.NewMem()}, "", room, &backoff}, NewFailure(func(error) {}), &backoff)
+	room := Space{KeepFree: func() int64 { return 1 }, Admit: func() error { return nil }}
+	fs := newFailStopFS(spaceFS{fullDisk{vfs.NewMem()}, "", room, &backoff}, NewFailure(func(error) {}), &backoff)
 	if _, err := fs.Create("000099.sst", forCompaction); err == nil || len(fs.unlisted) > 0 {
 		t.Errorf("a refused table gave %v, and left %v", err, fs.unlisted)
 	}

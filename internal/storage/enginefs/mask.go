@@ -11,7 +11,7 @@ import (
 // checksums. These files grow and may be torn, so they cannot have a seal.
 type maskedFS struct {
 	vfs.FS
-	key Key
+	key EngineID
 }
 
 func (fs maskedFS) Unwrap() vfs.FS { return fs.FS }

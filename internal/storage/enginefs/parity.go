@@ -38,7 +38,7 @@ func (e *BadTable) Error() string { return e.Err.Error() }
 func (e *BadTable) Unwrap() error { return e.Err }
 
 // Mend writes a table's file anew if just one of its pages is wrong or lost, and reports whether it has.
-func Mend(disk vfs.FS, path string, key Key) (bool, error) {
+func Mend(disk vfs.FS, path string, key EngineID) (bool, error) {
 	content, _, err := salvage(disk, path)
 	if err != nil {
 		return false, err
@@ -49,7 +49,7 @@ func Mend(disk vfs.FS, path string, key Key) (bool, error) {
 }
 
 // rebuild corrects the one bad page of a file's content, and returns its offset. lost is as salvage gives it.
-func rebuild(content []byte, lost int64, base string, key Key) (at int64, ok bool) {
+func rebuild(content []byte, lost int64, base string, key EngineID) (at int64, ok bool) {
 	first, sound := firstBadPage(content, base, key)
 	if sound { // a page of zeros may be lost
 		return lost, lost >= 0
@@ -94,7 +94,7 @@ func salvage(disk vfs.FS, path string) (content []byte, lost int64, _ error) {
 }
 
 // firstBadPage returns 0 for a file that does not have its own seal.
-func firstBadPage(content []byte, base string, key Key) (page int64, sound bool) {
+func firstBadPage(content []byte, base string, key EngineID) (page int64, sound bool) {
 	t := &Table{File: vfs.NewMemFile(content)}
 	if t.readFooter(key, base) != nil {
 		return 0, false

@@ -28,7 +28,7 @@ type patches struct {
 func (f *Failure) Rebuild() { f.patches.Store(&patches{byPath: map[string]patch{}}) }
 
 // OpenTable opens a table that heeds Rebuild.
-func (f *Failure) OpenTable(disk vfs.FS, path string, key Key, bulk bool) (*Table, error) {
+func (f *Failure) OpenTable(disk vfs.FS, path string, key EngineID, bulk bool) (*Table, error) {
 	t, err := OpenTable(disk, path, key, bulk)
 	if err != nil {
 		return f.openPatched(disk, path, key, err)
@@ -38,7 +38,7 @@ func (f *Failure) OpenTable(disk vfs.FS, path string, key Key, bulk bool) (*Tabl
 }
 
 // openPatched returns the table that damage was met in with its patch, or else the damage.
-func (f *Failure) openPatched(disk vfs.FS, path string, key Key, damage error) (*Table, error) {
+func (f *Failure) openPatched(disk vfs.FS, path string, key EngineID, damage error) (*Table, error) {
 	if f == nil || f.patches.Load() == nil || !pebble.IsCorruptionError(damage) {
 		return nil, damage
 	}
@@ -59,7 +59,7 @@ func (f *Failure) openPatched(disk vfs.FS, path string, key Key, damage error) (
 	return t, nil
 }
 
-func (all *patches) of(disk vfs.FS, path string, key Key) (patch, error) {
+func (all *patches) of(disk vfs.FS, path string, key EngineID) (patch, error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	p, known := all.byPath[path]

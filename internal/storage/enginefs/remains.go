@@ -15,7 +15,7 @@ import (
 // before its first bad record, and no marker is missing. The engine's receipts must judge the result.
 type Remains struct {
 	vfs.FS
-	Key Key
+	EngineID EngineID
 	// Lost has the names of the tables that are to be empty, so that every read of them fails.
 	Lost []string
 }
@@ -41,7 +41,7 @@ func (r *Remains) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 		return nil, err
 	}
 	plain := bytes.Clone(masked)
-	(&maskedFile{seed: r.Key.of(base)}).mask(plain)
+	(&maskedFile{seed: r.EngineID.of(base)}).mask(plain)
 	number, _ := strconv.ParseUint(strings.TrimSuffix(base, ".log"), 10, 64)
 	for records := withNumber(record.NewReader, bytes.NewReader(plain), number); ; {
 		sound := records.Offset()

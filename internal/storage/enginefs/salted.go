@@ -11,8 +11,8 @@ import (
 // A file that is open already is held to its salt by each page's checksum.
 type Salted struct {
 	vfs.FS
-	Key   Key
-	salts sync.Map
+	EngineID EngineID
+	salts    sync.Map
 }
 
 func (fs *Salted) Unwrap() vfs.FS { return fs.FS }
@@ -24,7 +24,7 @@ func (fs *Salted) Expect(path string, salt uint64) { fs.salts.Store(path, salt) 
 func (fs *Salted) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(path, opts...)
 	if salt, expected := fs.salts.Load(path); expected && err == nil {
-		if t := (&Table{File: f}); t.readFooter(fs.Key, fs.PathBase(path)) == nil && t.salt != salt {
+		if t := (&Table{File: f}); t.readFooter(fs.EngineID, fs.PathBase(path)) == nil && t.salt != salt {
 			return nil, errors.Join(damaged("%s is the table of another copy of its folder", path), f.Close())
 		}
 	}

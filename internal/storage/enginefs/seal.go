@@ -15,7 +15,7 @@ import (
 //	4 bytes for each page   its CRC, XORed with a stream that depends on the salt and the offset
 //	a page                  the parity of all the rest (parity.go)
 //	8 bytes                 the salt, which is random for each file
-//	8 bytes                 a hash of the engine's key, the file's name, the salt and the size
+//	8 bytes                 a hash of the engine's ID, the file's name, the salt and the size
 const (
 	pageBytes   = 4 << 10
 	sumBytes    = 4
@@ -28,7 +28,7 @@ func pageSum(crc uint32, salt uint64, page int64) uint32 {
 	return crc ^ uint32(scramble(salt, uint64(page)))
 }
 
-func (k Key) footer(base string, salt uint64, size int64) []byte {
+func (k EngineID) footer(base string, salt uint64, size int64) []byte {
 	b := binary.LittleEndian.AppendUint64(nil, salt)
 	return binary.LittleEndian.AppendUint64(b, scramble(scramble(k.of(base), salt), uint64(size)))
 }
@@ -53,7 +53,7 @@ func (i unsealedInfo) Size() int64 { return unsealedSize(i.FileInfo.Size()) }
 // sealedFS seals the tables that are written to it, and hides that from their readers.
 type sealedFS struct {
 	vfs.FS
-	key     Key
+	key     EngineID
 	failure *Failure
 }
 
@@ -114,7 +114,7 @@ func (fs sealedFS) Link(from, to string) error {
 // sealer writes a table, which is of no use without its seal. So only Close syncs it.
 type sealer struct {
 	vfs.File
-	key  Key
+	key  EngineID
 	base string
 	salt uint64
 

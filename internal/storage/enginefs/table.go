@@ -33,7 +33,7 @@ type Table struct {
 // OpenTable returns ErrDamaged unless the file is the one that the engine wrote under that
 // name. What is read in bulk does not stay in the kernel's cache. The kernel is kept from reading
 // ahead: it may ask for megabytes at once, and a request would wait behind them.
-func OpenTable(disk vfs.FS, path string, key Key, bulk bool) (*Table, error) {
+func OpenTable(disk vfs.FS, path string, key EngineID, bulk bool) (*Table, error) {
 	f, err := disk.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func OpenTable(disk vfs.FS, path string, key Key, bulk bool) (*Table, error) {
 	return t, nil
 }
 
-func (t *Table) readFooter(key Key, base string) error {
+func (t *Table) readFooter(key EngineID, base string) error {
 	info, err := t.Stat()
 	if err != nil {
 		return err

@@ -83,7 +83,7 @@ type Engine struct {
 	disk    *enginefs.Salted
 	fs      *enginefs.FS // the disk, as Pebble sees it
 	dir     string
-	key     enginefs.Key
+	key     enginefs.EngineID
 	failure *enginefs.Failure
 
 	// Writing.
@@ -104,7 +104,7 @@ type Engine struct {
 	removed, deleted removals
 	janitor          janitor
 	lingering        lingering
-	room             room
+	room             space
 	// recalled is set once the removals of earlier runs have been added.
 	recalled atomic.Bool
 	// openedAt is Pebble's sequence number at which this run began.

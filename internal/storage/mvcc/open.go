@@ -14,15 +14,15 @@ import (
 )
 
 // newEngine prepares an engine for openPebble. The caller must then let go of e.tuning.Cache.
-func newEngine(disk vfs.FS, dir string, key enginefs.Key, opts Options) *Engine {
+func newEngine(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) *Engine {
 	opts = opts.withDefaults()
-	salted := &enginefs.Salted{FS: disk, Key: key}
+	salted := &enginefs.Salted{FS: disk, EngineID: key}
 	disk = salted
 	e := &Engine{disk: salted, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
-	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Room{KeepFree: e.keepFree, Admit: e.admitCompaction}, e.failure), make(chan struct{})
+	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Space{KeepFree: e.keepFree, Admit: e.admitCompaction}, e.failure), make(chan struct{})
 	e.tuning = e.pebbleOptions()
 	e.tables = pointread.NewTables(pointread.TablesConfig{
-		FS: disk, Dir: dir, Key: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },
+		FS: disk, Dir: dir, EngineID: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },
 		SummaryBytes: opts.summaryBytes(),
 	})
 	return e
@@ -35,7 +35,7 @@ func Open(disk vfs.FS, dir string, opts Options) (*Engine, error) {
 	if err := reinstate(disk, dir, opts); err != nil {
 		return nil, openError(dir, err)
 	}
-	key, err := enginefs.EnsureKey(disk, dir)
+	key, err := enginefs.EnsureEngineID(disk, dir)
 	if err != nil {
 		return nil, openError(dir, err)
 	}
@@ -60,7 +60,7 @@ func reinstate(disk vfs.FS, dir string, opts Options) error {
 	if opts.Damaged == nil || opts.Vouched == 0 { // an engine that is being made lacks them too
 		return nil
 	}
-	key, deduced, err := enginefs.DeduceKey(disk, dir, comparer.Name)
+	key, deduced, err := enginefs.DeduceEngineID(disk, dir, comparer.Name)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func reinstate(disk vfs.FS, dir string, opts Options) error {
 	return enginefs.Reinstate(disk, dir, key, markers)
 }
 
-func openMending(disk vfs.FS, dir string, key enginefs.Key, opts Options) (*Engine, error) {
+func openMending(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (*Engine, error) {
 	for mended := map[string]bool{}; ; {
 		e, err := openOnce(disk, dir, key, opts)
 		bad, ok := errors.AsType[*enginefs.BadTable](err)
@@ -95,7 +95,7 @@ func openMending(disk vfs.FS, dir string, key enginefs.Key, opts Options) (*Engi
 	}
 }
 
-func openOnce(disk vfs.FS, dir string, key enginefs.Key, opts Options) (_ *Engine, err error) {
+func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *Engine, err error) {
 	e := newEngine(disk, dir, key, opts)
 	if opts.Damaged != nil { // already, since Pebble begins to read in the background
 		e.failure.Survive(opts.Damaged)
@@ -178,7 +178,7 @@ func (e *Engine) readOwnRecords() error {
 // Prove returns ErrDamaged unless the engine in dir is whole up to the step vouched, and
 // otherwise what RecoveredStamp would. It writes nothing.
 func Prove(disk vfs.FS, dir string, vouched uint64) (stamp uint64, err error) {
-	key, err := enginefs.ReadKey(disk, dir)
+	key, err := enginefs.ReadEngineID(disk, dir)
 	if err != nil {
 		return 0, openError(dir, err)
 	}
@@ -188,7 +188,7 @@ func Prove(disk vfs.FS, dir string, vouched uint64) (stamp uint64, err error) {
 	return stamp, nil
 }
 
-func prove(disk vfs.FS, dir string, key enginefs.Key, opts Options) (stamp uint64, err error) {
+func prove(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (stamp uint64, err error) {
 	e := newEngine(disk, dir, key, opts)
 	if opts.Damaged != nil {
 		e.failure.Survive(opts.Damaged)

@@ -16,12 +16,12 @@ import (
 // OpenRemains opens a damaged engine for batches that are never committed. It has some earlier state of the engine, and perhaps later Installs.
 // The reads that need a lost table fail. No file changes. End it with CloseRemains.
 func OpenRemains(disk vfs.FS, dir string, opts Options) (*Engine, error) {
-	key, _, err := enginefs.DeduceKey(disk, dir, comparer.Name)
+	key, _, err := enginefs.DeduceEngineID(disk, dir, comparer.Name)
 	if err != nil {
 		return nil, openError(dir, err)
 	}
 	opts.Damaged, opts.packTableBytes = func(error) {}, enginefs.LoggedMemTableBytes(disk, dir)
-	for view := (&enginefs.Remains{FS: disk, Key: key}); ; {
+	for view := (&enginefs.Remains{FS: disk, EngineID: key}); ; {
 		lost := len(view.Lost)
 		switch e, err := openView(view, dir, opts); {
 		case len(view.Lost) > lost:
@@ -56,7 +56,7 @@ func EmptyRemains() (*Engine, error) {
 
 // openView fails if it finds more tables that are lost, and adds them to the view's.
 func openView(view *enginefs.Remains, dir string, opts Options) (_ *Engine, err error) {
-	e := newEngine(new(*view), dir, view.Key, opts)
+	e := newEngine(new(*view), dir, view.EngineID, opts)
 	defer e.tuning.Cache.Unref()
 	e.failure.Survive(opts.Damaged)
 	e.failure.Rebuild()

@@ -48,7 +48,7 @@ func openTable(c *TablesConfig, name string, width int, replaced *tableFile) *ta
 		t.demand = replaced.demand
 	}
 	var err error
-	if t.file, err = enginefs.OpenTable(c.FS, c.FS.PathJoin(c.Dir, name), c.Key, false); err == nil {
+	if t.file, err = enginefs.OpenTable(c.FS, c.FS.PathJoin(c.Dir, name), c.EngineID, false); err == nil {
 		if err = t.load(c, width); err == nil {
 			return t
 		}

@@ -42,9 +42,9 @@ type Tables struct {
 
 // TablesConfig says where the tables are, and how they are written.
 type TablesConfig struct {
-	FS  vfs.FS
-	Dir string
-	Key enginefs.Key
+	FS       vfs.FS
+	Dir      string
+	EngineID enginefs.EngineID
 	// Options are Pebble's, after Prepare. Its comparer must split a key before the
 	// timestamp, which has a fixed length and sorts newest first.
 	Options *pebble.Options

@@ -18,8 +18,8 @@ type Responder interface {
 type Call struct {
 	Request *seampb.Request
 	To      Responder
-	// Room, unless it is nil, holds the request. The call owns it, and its responder keeps no response.
-	Room *arena.Room
+	// Arena, unless it is nil, holds the request. The call owns it, and its responder keeps no response.
+	Arena *arena.Arena
 	// Fetched is set once its data has been fetched. That is done once at most, so that it ends.
 	Fetched bool
 
@@ -72,12 +72,12 @@ func (c *Call) unlimited() bool {
 }
 
 // Respond answers the call. Neither its request nor the response may be used afterwards, so whatever notes a key must copy it.
-// After an error the room is not released, since the log or a fetch may still have the request.
+// After an error the arena is not released, since the log or a fetch may still have the request.
 func (c Call) Respond(response *seampb.Response) {
 	response.Tag, response.Replayed = c.Request.Tag, response.Replayed && c.Request.Actor != nil // only the audit trail may tell a repeat
-	done := c.Room != nil && response.Error == nil
+	done := c.Arena != nil && response.Error == nil
 	if c.To.Respond(response); done {
-		c.Room.Release()
+		c.Arena.Release()
 	}
 }
 

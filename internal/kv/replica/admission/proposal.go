@@ -45,8 +45,8 @@ func newProposal(timestamp int64, calls int) *Proposal {
 	return p
 }
 
-// Room returns an empty response and an empty item for each write, or nil if p is.
-func (p *Proposal) Room() ([]seampb.Response, []seampb.Item) {
+// Responses returns an empty response and an empty item for each write, or nil if p is.
+func (p *Proposal) Responses() ([]seampb.Response, []seampb.Item) {
 	if p == nil {
 		return nil, nil
 	}
@@ -57,9 +57,9 @@ func (p *Proposal) Room() ([]seampb.Response, []seampb.Item) {
 
 // answer responds to the calls, and ends the proposal.
 func (p *Proposal) answer() {
-	lent := true // only the responder of a call that has a room promises not to keep the response
+	lent := true // only the responder of a call that has an arena promises not to keep the response
 	for i, c := range p.calls {
-		lent = lent && c.Room != nil
+		lent = lent && c.Arena != nil
 		c.Respond(&p.responses[i])
 	}
 	if !lent {

@@ -86,7 +86,7 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 	if read.IfUnchanged {
 		at = read.Timestamp
 	}
-	reply := c.Room.Reply()
+	reply := c.Arena.Reply()
 	reply.Response.Timestamp, reply.Response.ByFollower = at, read.Mode != seampb.Read_CURRENT && !v.Serving
 	reading = Reading{Call: c, View: v, Response: &reply.Response}
 	if !c.Fetched {

@@ -5,7 +5,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/arena"
 )
 
-// A BulkResponder takes the responses to many calls that have rooms, for little more than the cost of one.
+// A BulkResponder takes the responses to many calls that have arenas, for little more than the cost of one.
 type BulkResponder interface {
 	RespondAll([]*seampb.Response)
 }
@@ -17,13 +17,13 @@ const gatheredValue = 4 << 10
 type Replies struct {
 	to        BulkResponder
 	responses []*seampb.Response
-	rooms     []*arena.Room
+	arenas    []*arena.Arena
 }
 
 // Add is c.Respond, but may put that off until Send.
 func (r *Replies) Add(c Call, response *seampb.Response) {
 	to, bulk := c.To.(BulkResponder)
-	if !bulk || c.Room == nil || response.Error != nil || len(response.Item.GetValue()) > gatheredValue {
+	if !bulk || c.Arena == nil || response.Error != nil || len(response.Item.GetValue()) > gatheredValue {
 		c.Respond(response)
 		return
 	}
@@ -31,7 +31,7 @@ func (r *Replies) Add(c Call, response *seampb.Response) {
 		r.Send()
 	}
 	response.Tag = c.Request.Tag
-	r.to, r.responses, r.rooms = to, append(r.responses, response), append(r.rooms, c.Room)
+	r.to, r.responses, r.arenas = to, append(r.responses, response), append(r.arenas, c.Arena)
 }
 
 // Send answers the calls that have gathered.
@@ -40,10 +40,10 @@ func (r *Replies) Send() {
 		return
 	}
 	r.to.RespondAll(r.responses)
-	for _, room := range r.rooms {
-		room.Release()
+	for _, arena := range r.arenas {
+		arena.Release()
 	}
 	clear(r.responses)
-	clear(r.rooms)
-	r.to, r.responses, r.rooms = nil, r.responses[:0], r.rooms[:0]
+	clear(r.arenas)
+	r.to, r.responses, r.arenas = nil, r.responses[:0], r.arenas[:0]
 }

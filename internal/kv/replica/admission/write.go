@@ -212,7 +212,7 @@ func (q *Queue) TakeProposal(at rangestate.Position) *Proposal {
 	return nil
 }
 
-// TakeResult is told what became of the proposal that TakeProposal returned, whose Room has the responses.
+// TakeResult is told what became of the proposal that TakeProposal returned, which holds the responses.
 func (q *Queue) TakeResult(p *Proposal, result apply.Result) {
 	switch calls := p.calls; {
 	case q.machine.State.Frozen != nil:

@@ -37,8 +37,8 @@ const (
 	voterPatience = 5 * peers.Interval
 )
 
-// witness is the replica's part in that, on either side.
-type witness struct {
+// comparer is the replica's part in that, on either side.
+type comparer struct {
 	// answering has those for which it is to read a page. A range that has merged may be asked by thousands at once.
 	answering map[asker]bool
 	*testimony
@@ -94,7 +94,7 @@ func (h *Handover) HasTestified(from []byte) bool {
 	t := h.testimony()
 	if t == nil || bytes.Compare(span.Start, t.first) < 0 {
 		t = &testimony{applied: h.raft.Applied().Index, first: span.Start, rest: span, custodians: map[string][]*wire.Custody{}}
-		h.witness.testimony = t
+		h.comparer.testimony = t
 	}
 	if h.nextToCompare(t); t.done && (t.objected == nil || t.keeping.done) {
 		return true
@@ -109,13 +109,13 @@ func (h *Handover) HasTestified(from []byte) bool {
 
 // testimony returns nil unless one is under way for the present data.
 func (h *Handover) testimony() *testimony {
-	if t := h.witness.testimony; t != nil && h.gate.State().HasData() && t.applied == h.raft.Applied().Index {
+	if t := h.comparer.testimony; t != nil && h.gate.State().HasData() && t.applied == h.raft.Applied().Index {
 		return t
 	}
 	return nil
 }
 
-// nextToCompare passes over the keys that need no witness, and returns the range that has the next, if that is known.
+// nextToCompare passes over the keys that need no comparison, and returns the range that has the next, if that is known.
 func (h *Handover) nextToCompare(t *testimony) *seampb.Route {
 	for !t.done {
 		owner := h.env.Directory.Lookup(t.rest.Start)
@@ -209,17 +209,17 @@ func (h *Handover) answerValues(store uint64, q *wire.Values) {
 		return h.Supersedes(h.gate.View(), q.Generation) && h.gate.State().HasData() && h.machine.Span().Contains(q.Start) && h.machine.Data.Closed >= q.WrittenBy
 	}
 	from := asker{store, q.Range}
-	if h.witness.answering[from] || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
+	if h.comparer.answering[from] || (keys.Span{Start: q.Start, End: q.End}).Empty() || !able() {
 		return
 	}
-	if h.witness.answering == nil {
-		h.witness.answering = map[asker]bool{}
+	if h.comparer.answering == nil {
+		h.comparer.answering = map[asker]bool{}
 	}
-	h.witness.answering[from] = true
+	h.comparer.answering[from] = true
 	answer := q.CloneVT()
 	h.host.Background(storeenv.Vouching, func() storeenv.Job {
 		if !able() {
-			delete(h.witness.answering, from)
+			delete(h.comparer.answering, from)
 			return nil
 		}
 		span := h.machine.Span().Intersect(keys.Span{Start: answer.Start, End: answer.End})
@@ -240,7 +240,7 @@ func (h *Handover) answerValues(store uint64, q *wire.Values) {
 			if !restoredSince {
 				answer.Requests = &requests
 			}
-			if delete(h.witness.answering, from); whole {
+			if delete(h.comparer.answering, from); whole {
 				h.tell(store, answer.Range, &wire.Control{ValuesAnswer: answer})
 			}
 		})

@@ -25,7 +25,7 @@ func testifying() (*Handover, *testimony) {
 	gate.Become(lifecycle.Installing)
 	gate.Become(lifecycle.Live)
 	_, h := New(Config{Group: idleGroup{}, Owner: idleOwner{}, Gate: &gate})
-	h.witness.testimony = &testimony{custodians: map[string][]*wire.Custody{}}
+	h.comparer.testimony = &testimony{custodians: map[string][]*wire.Custody{}}
 	return h, h.testimony()
 }
 

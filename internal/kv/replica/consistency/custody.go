@@ -18,9 +18,9 @@ import (
 // Handover finds out whether a replica may lose keys, though nothing on its store takes their place.
 type Handover struct {
 	*replica
-	checker *Checker
-	custody custody
-	witness witness
+	checker  *Checker
+	custody  custody
+	comparer comparer
 }
 
 // Step takes a control message, and reports whether it was for this part.

@@ -34,7 +34,7 @@ const piecesPerRoom, pieceMemTables = 8, 8
 
 var errTablesHeld = errors.New("mvcc: replaced tables are still being read")
 
-type room struct {
+type space struct {
 	reclaiming atomic.Int32
 	// refused is the span of the last compaction that found no room.
 	refused atomic.Pointer[removal]
@@ -140,7 +140,7 @@ func (e *Engine) compactPiece(ctx context.Context, first, last []byte) error {
 	}
 }
 
-func (r *room) noteRefused(info pebble.CompactionInfo) {
+func (r *space) noteRefused(info pebble.CompactionInfo) {
 	var span removal
 	for _, level := range info.Input {
 		for _, t := range level.Tables {

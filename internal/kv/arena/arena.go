@@ -1,10 +1,10 @@
 // Package arena decodes the common requests into memory that is used again, and makes no garbage for them.
 //
-// A Room holds one plain request: a read of one key, or a write of one key that is no step of a transaction.
+// An Arena holds one plain request: a read of one key, or a write of one key that is no step of a transaction.
 // It has one owner at a time. That is the connection's reader, and from Submit on the store, which releases
 // it when it has answered. Whoever is given the answer must have finished with it, and with the request, on return.
 //
-// No room has to be released. Whoever cannot tell that nothing points into one leaves it to the collector.
+// No arena has to be released. Whoever cannot tell that nothing points into one leaves it to the collector.
 package arena
 
 import (
@@ -17,12 +17,12 @@ import (
 // A Request is one to submit.
 type Request struct {
 	*seampb.Request
-	// Room is where it lies, or nil.
-	Room *Room
+	// Arena is where it lies, or nil.
+	Arena *Arena
 }
 
-// A Room is the memory of one request and, if that is a read, of its response.
-type Room struct {
+// An Arena is the memory of one request and, if that is a read, of its response.
+type Arena struct {
 	request seampb.Request
 	read    seampb.Read
 	reply   Reply
@@ -35,8 +35,8 @@ type Room struct {
 	long []byte
 }
 
-// Size is the memory that the room takes.
-func (r *Room) Size() int64 { return int64(unsafe.Sizeof(*r)) + int64(cap(r.long)) }
+// Size is the memory that the arena takes.
+func (r *Arena) Size() int64 { return int64(unsafe.Sizeof(*r)) + int64(cap(r.long)) }
 
 // A Write is a write, with memory for the messages that most hold.
 type Write struct {
@@ -57,10 +57,10 @@ type claim struct {
 	witnesses [8]uint64
 }
 
-var rooms = sync.Pool{New: func() any { return new(Room) }}
+var arenas = sync.Pool{New: func() any { return new(Arena) }}
 
-// Reply returns an empty reply in the place of any earlier one. Without a room, it is new.
-func (r *Room) Reply() *Reply {
+// Reply returns an empty reply in the place of any earlier one. Without an arena, it is new.
+func (r *Arena) Reply() *Reply {
 	if r == nil {
 		return new(Reply)
 	}
@@ -72,7 +72,7 @@ func (r *Room) Reply() *Reply {
 }
 
 // Claim is Reply for the claim that it may have.
-func (r *Room) Claim() *seampb.Claim {
+func (r *Arena) Claim() *seampb.Claim {
 	var c *claim
 	if r == nil {
 		c = new(claim)
@@ -83,13 +83,13 @@ func (r *Room) Claim() *seampb.Claim {
 	return &c.Claim
 }
 
-// Release wipes the room, so that it tells nothing to its next owner, nor to one that has wrongly kept it.
-func (r *Room) Release() {
+// Release wipes the arena, so that it tells nothing to its next owner, nor to one that has wrongly kept it.
+func (r *Arena) Release() {
 	r.wipe()
-	rooms.Put(r)
+	arenas.Put(r)
 }
 
-func (r *Room) wipe() {
+func (r *Arena) wipe() {
 	value := r.reply.Item.Value
 	if len(value) > len(r.bytes)-r.used && len(r.long) == 0 && cap(value) <= Largest {
 		r.long = value

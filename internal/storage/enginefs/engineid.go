@@ -17,14 +17,14 @@ import (
 // the sectors of some other file can pass for sound, with that file's values. Here every byte
 // is tied to its engine, its file and its offset (R21): tables by a seal, and logs by a mask.
 
-// Key tells one engine's files from another's. It is no secret.
-type Key uint64
+// EngineID tells one engine's files from another's. It is no secret.
+type EngineID uint64
 
-// The key's file holds the key and its hash, and the same again on its second page.
+// The ID's file holds the ID and its hash, and the same again on its second page.
 const keyFile, newKeyFile = "KEY", "KEY.new"
 
-// ReadKey returns the key of the engine in dir.
-func ReadKey(disk vfs.FS, dir string) (Key, error) {
+// ReadEngineID returns the ID of the engine in dir.
+func ReadEngineID(disk vfs.FS, dir string) (EngineID, error) {
 	content, err := readFile(disk, disk.PathJoin(dir, keyFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, damaged("it has no file %s", keyFile)
@@ -33,15 +33,15 @@ func ReadKey(disk vfs.FS, dir string) (Key, error) {
 	}
 	for b := range slices.Chunk(content, pageBytes) {
 		if len(b) >= 16 && binary.LittleEndian.Uint64(b[8:]) == xxhash.Sum64(b[:8]) {
-			return Key(binary.LittleEndian.Uint64(b)), nil
+			return EngineID(binary.LittleEndian.Uint64(b)), nil
 		}
 	}
 	return 0, damaged("%s has a wrong checksum", keyFile)
 }
 
-// EnsureKey is ReadKey, but first gives a key to a folder that is empty or missing. The
-// key is durable before any file that needs it.
-func EnsureKey(disk vfs.FS, dir string) (Key, error) {
+// EnsureEngineID is ReadEngineID, but first gives an ID to a folder that is empty or missing. The
+// ID is durable before any file that needs it.
+func EnsureEngineID(disk vfs.FS, dir string) (EngineID, error) {
 	names, err := disk.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
@@ -51,17 +51,17 @@ func EnsureKey(disk vfs.FS, dir string) (Key, error) {
 			return 0, err
 		}
 	}
-	return ReadKey(disk, dir)
+	return ReadEngineID(disk, dir)
 }
 
 func writeKey(disk vfs.FS, dir string) error {
 	if err := makeFolder(disk, dir); err != nil {
 		return err
 	}
-	return Key(unique()).write(disk, dir)
+	return EngineID(unique()).write(disk, dir)
 }
 
-func (k Key) write(disk vfs.FS, dir string) error {
+func (k EngineID) write(disk vfs.FS, dir string) error {
 	b := binary.LittleEndian.AppendUint64(nil, uint64(k))
 	b = binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b))
 	return writeVia(disk, disk.PathJoin(dir, newKeyFile), disk.PathJoin(dir, keyFile), slices.Concat(b, make([]byte, pageBytes-len(b)), b))
@@ -85,7 +85,7 @@ func makeFolder(disk vfs.FS, dir string) error {
 func unique() uint64 { return new(maphash.Hash).Sum64() }
 
 // of returns a number that stands for one of the engine's files.
-func (k Key) of(base string) uint64 { return scramble(uint64(k), xxhash.Sum64String(base)) }
+func (k EngineID) of(base string) uint64 { return scramble(uint64(k), xxhash.Sum64String(base)) }
 
 // scramble returns number n of the stream that SplitMix64 makes from a seed.
 func scramble(seed, n uint64) uint64 {

@@ -15,25 +15,25 @@ const (
 	forCompaction vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// Room says how much of the disk compactions may take.
-type Room struct {
+// Space says how much of the disk compactions may take.
+type Space struct {
 	// KeepFree returns how much they must leave, or 0 if the disk is not to be looked at.
 	KeepFree func() int64
 	// Admit is asked before each table that one writes, while Pebble holds no lock. Its error fails the compaction.
 	Admit func() error
 }
 
-// roomFS fails a compaction, which Pebble tries again, once the disk is nearly full.
+// spaceFS fails a compaction, which Pebble tries again, once the disk is nearly full.
 // One that went on to the last block would fail whichever log wrote next, and the
 // store would have no room to reopen.
-type roomFS struct {
+type spaceFS struct {
 	vfs.FS
 	dir     string
-	room    Room
+	room    Space
 	backoff *Backoff
 }
 
-func (fs roomFS) Unwrap() vfs.FS { return fs.FS }
+func (fs spaceFS) Unwrap() vfs.FS { return fs.FS }
 
 // HasRoom reports whether that many bytes are free on the disk of dir, or it cannot tell.
 func HasRoom(disk vfs.FS, dir string, bytes int64) bool {
@@ -42,20 +42,20 @@ func HasRoom(disk vfs.FS, dir string, bytes int64) bool {
 }
 
 // GetDiskUsage tells Pebble only of the room that it may use, by which it sizes its compactions.
-func (fs roomFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+func (fs spaceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := fs.FS.GetDiskUsage(path)
 	usage.AvailBytes -= min(usage.AvailBytes, uint64(fs.room.KeepFree()))
 	return usage, err
 }
 
-func (fs roomFS) check() error {
+func (fs spaceFS) check() error {
 	if keepFree := fs.room.KeepFree(); keepFree > 0 && !HasRoom(fs.FS, fs.dir, keepFree) {
 		return syscall.ENOSPC
 	}
 	return nil
 }
 
-func (fs roomFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs spaceFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category != forCompaction {
 		return fs.FS.Create(name, category)
 	}
@@ -75,7 +75,7 @@ func (fs roomFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 
 type compactionOutput struct {
 	vfs.File
-	fs        roomFS
+	fs        spaceFS
 	unchecked int
 }
 

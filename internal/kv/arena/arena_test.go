@@ -53,7 +53,7 @@ func TestOnlyPlainRequestsGetRooms(t *testing.T) {
 	}
 	for _, data := range others {
 		if got, ok := Decode(data); ok {
-			t.Errorf("%.100v has a room", got.Request)
+			t.Errorf("%.100v has an arena", got.Request)
 		}
 	}
 }
@@ -71,9 +71,9 @@ func FuzzDecodeAgreesWithTheGeneratedCode(f *testing.F) {
 		if !ok {
 			return
 		}
-		defer got.Room.Release()
+		defer got.Arena.Release()
 		clear(sent) // the connection's buffer is used again
-		got.Room.Reply().Item.Value = append(got.Room.reply.Item.Value, "a value"...)
+		got.Arena.Reply().Item.Value = append(got.Arena.reply.Item.Value, "a value"...)
 		if want := new(seampb.Request); want.UnmarshalVT(data) != nil || !got.EqualVT(want) {
 			t.Errorf("got %v, want %v", got.Request, want)
 		}
@@ -84,19 +84,19 @@ func TestReleasedRoomHoldsNothing(t *testing.T) {
 	for _, r := range plain {
 		got, _ := Decode(encode(r))
 		if r.Read != nil {
-			reply := got.Room.Reply()
+			reply := got.Arena.Reply()
 			reply.Response.Item, reply.Item.Value = &reply.Item, append(reply.Item.Value, "secret"...)
 		}
 		if r.Read.GetWitnessed() {
-			claim := got.Room.Claim()
+			claim := got.Arena.Claim()
 			claim.Witnesses = append(claim.Witnesses, 1)
 		}
-		got.Room.wipe()
-		if long := got.Room.long; slices.ContainsFunc(long[:cap(long)], func(b byte) bool { return b != 0 }) {
+		got.Arena.wipe()
+		if long := got.Arena.long; slices.ContainsFunc(long[:cap(long)], func(b byte) bool { return b != 0 }) {
 			t.Errorf("%.100q is left", long[:cap(long)])
 		}
-		got.Room.wipe() // as after a request that is short
-		if !reflect.ValueOf(got.Room).Elem().IsZero() {
+		got.Arena.wipe() // as after a request that is short
+		if !reflect.ValueOf(got.Arena).Elem().IsZero() {
 			t.Errorf("something is left of %.100v", r)
 		}
 	}
