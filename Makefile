@@ -67,7 +67,7 @@ test-race-rest:
 # etcdctl, Python, Chromium, promtool and SeaweedFS, which it installs on Debian and Ubuntu.
 #
 # The tag is off by default, so that "make test" needs only Go. CI turns it on, and so should you after a change
-# to how faults are handled. No gain was measured (journal/length-of-ci.md has what the storms cost).
+# to how faults are handled. No gain was measured (journal/decisions/length-of-ci.md has what the storms cost).
 tagged_files = $(shell grep -rl --include='*_test.go' '^//go:build $(1)' .)
 tagged_tests = $(shell grep -ho '^func Test[[:alnum:]]*' $(call tagged_files,$(1)) /dev/null | cut -c6- | paste -sd'|' -)
 tagged_packages = $(sort $(dir $(call tagged_files,$(1))))

@@ -63,7 +63,7 @@ func parseFlags() (*options, error) {
 	}
 	// seam-tls, seam-calm and baseline are left out by default, as each is another run. Name them to measure TLS,
 	// archival or another version. The first two's figures are at node.Config.CertsDir and ledger.Config.Archive, and
-	// the first baseline's are in journal/baseline.md.
+	// the first baseline's are in journal/runs/baseline.md.
 	systems := flag.String("systems", "seam,seam-etcd,etcd", "what to run: seam, seam-etcd (Seam through the etcd API), seam-tls, seam-calm (no archival), etcd, baseline")
 	rates := flag.String("rates", "20000", "requests a second, one run for each; 0 is a closed loop")
 	faults := flag.String("faults", "pause,restart", "what befalls one node after another, in turn: pause or restart (after a drain), kill, freeze or wipe (with no warning), or none")
@@ -71,7 +71,7 @@ func parseFlags() (*options, error) {
 	flag.IntVar(&o.accounts, "accounts", 1_000_000, "how many accounts to load")
 	flag.IntVar(&o.ranges, "ranges", 48, "how many ranges to split them into")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long each run's traffic lasts")
-	// It is off by default, for the reason at ledger.Config.HotRate (journal/measurements.md).
+	// It is off by default, for the reason at ledger.Config.HotRate (journal/runs/measurements.md).
 	flag.IntVar(&o.hotRate, "hot-rate", 0, "adds a second to one key, on top of each rate")
 	flag.BoolVar(&o.archive, "archive", true, "archive old journal spans")
 	flag.DurationVar(&o.faultEvery, "fault-every", 30*time.Second, "the time between faults; the first comes after a third of it")
@@ -88,14 +88,14 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.source, "source", "..", "Seam's source")
 	flag.StringVar(&o.program, "program", "", "a seam program to run, in place of one built from --source")
 	flag.StringVar(&o.profile, "profile", "", "a folder for each node's profiles of CPU and allocations during the traffic")
-	// It is off by default, as the main job has no backup. Give it to measure what one costs (journal/backups.md).
+	// It is off by default, as the main job has no backup. Give it to measure what one costs (journal/decisions/backups.md).
 	flag.StringVar(&o.backupDir, "backup", "", "a folder in which a backup follows the traffic")
 	flag.IntVar(&o.port, "port", 0, "the first port to try for the nodes (default random)")
 	flag.BoolVar(&o.brief, "brief", false, "end with a short line for each run")
 	// It is off by default, so that no run depends on another. Give it to load a large ledger only once, which saves
-	// over four minutes a run at full size (journal/whole-job.md).
+	// over four minutes a run at full size (journal/runs/whole-job.md).
 	flag.BoolVar(&o.keep, "keep", false, "leave Seam's folders in --data, and go on with any that are there; needs --port")
-	// It is off by default, as the main job has the machine's memory. Give it to measure data beyond the caches (journal/whole-job.md).
+	// It is off by default, as the main job has the machine's memory. Give it to measure data beyond the caches (journal/runs/whole-job.md).
 	flag.BoolVar(&o.cold, "cold", false, "keep the tables out of the kernel's cache during the traffic")
 	flag.DurationVar(&o.timeline, "timeline", 0, "also show what the nodes did in each stretch of this length, such as 10s")
 	flag.StringVar(&o.baseline, "baseline", "", "the seam program of another version, for the system \"baseline\"")

@@ -42,7 +42,7 @@ type ChangeBatch = impl.ChangeBatch
 //		// If it is 0, the feed has no write that was acknowledged before the call, and all that are sent after its first batch.
 //		After int64
 //		// Previous asks for the value that each change replaced. It is off by default, since it costs the
-//		// nodes a lookup for each change (journal/feed.md). Set it if the reader keeps no copy of its own.
+//		// nodes a lookup for each change (journal/decisions/feed.md). Set it if the reader keeps no copy of its own.
 //		Previous bool
 //	}
 type WatchOptions = impl.WatchOptions

@@ -29,7 +29,7 @@ func AtConfirmed(timestamp int64) ReadOption {
 //
 // It spares the leader, and is off by default as it is not linearizable. Use it where an answer may be seconds
 // old. A follower read once took 1.6 ms at the median and a current one 2.9, before those were made quicker
-// (journal/witnessed-reads.md).
+// (journal/decisions/witnessed-reads.md).
 func Recent() ReadOption {
 	return impl.Recent()
 }
@@ -42,7 +42,7 @@ func Recent() ReadOption {
 //
 // That is why it is off by default. Use it where that order does not matter, above all if many callers scan a
 // large cluster. With eight callers scanning eight ranges, it took 6.5 ms at the median against 10, and with one
-// it gained little (journal/scans.md).
+// it gained little (journal/decisions/scans.md).
 func Snapshot() ReadOption {
 	return impl.Snapshot()
 }
@@ -94,7 +94,7 @@ func Reverse() ReadOption {
 // to every range of the span.
 //
 // That is why it is off by default. Use it to read further pages by hand. Neither its gain nor its cost was
-// measured (journal/client.md).
+// measured (journal/decisions/client.md).
 func ForPaging() ReadOption {
 	return impl.ForPaging()
 }
@@ -112,7 +112,7 @@ type WriteOption = impl.WriteOption
 // elsewhere. Each such write then costs about as much as a transaction.
 //
 // Writes have no name by default, as the client's own retries apply once without one, and a record for every write
-// raised the engine's CPU for a request from about 13 µs to 21 (journal/exactly-once.md). Name a write that
+// raised the engine's CPU for a request from about 13 µs to 21 (journal/decisions/exactly-once.md). Name a write that
 // another call or process may repeat.
 func RequestID(id string) WriteOption {
 	return impl.RequestID(id)
@@ -140,7 +140,7 @@ func WithPrevious() WriteOption {
 // version of its own, where those of a batch would share one. [Client.Add] always returns it.
 //
 // That is why it is off by default: a busy counter's history grows with every such add. Use it only where the caller needs
-// the total; [BalanceOf] puts it in a journal entry for less. Its cost was not measured (journal/batched-transactions.md).
+// the total; [BalanceOf] puts it in a journal entry for less. Its cost was not measured (journal/decisions/batched-transactions.md).
 func WithTotal() WriteOption {
 	return impl.WithTotal()
 }

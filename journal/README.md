@@ -1,173 +1,189 @@
 # The journal
 
-Each file is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file tells
-of the code as it was then, and names the commit where that matters. What is true now is in [the manual](../docs/README.md). Bug reports are in `bugs/`, and have [an index](bug-index.md).
+Each file in `decisions/` is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+`runs/` has measurements, and `reviews/` has what second readers and testers found. A file tells
+of the code as it was then, and names the commit where that matters. What is true now is in [the manual](../docs/README.md). Bug reports are in `bugs/`, and have [an index](bugs/README.md).
 
-Older entries use older words and file names, such as witness (for the sync counter), life, grave, horizon and sweep. [structure](structure.md#the-older-words) gives
+Older entries use older words and file names, such as witness (for the sync counter), life, grave, horizon and sweep. [structure](decisions/structure.md#the-older-words) gives
 the present one for each.
 
-With a quarter of an hour, read [merge-by-majority](merge-by-majority.md), [returning-disks](returning-disks.md) and
-[tail-latency](tail-latency.md).
+With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.md), [returning-disks](decisions/returning-disks.md) and
+[tail-latency](decisions/tail-latency.md).
 
 ## Keeping the promises
 
 | | the question |
 | --- | --- |
-| [design-details](design-details.md) | What are the finer points of the rules in the architecture? |
-| [merge-by-majority](merge-by-majority.md) | How can two ranges merge while one of their three stores is down? |
-| [workers-and-exclusive-steps](workers-and-exclusive-steps.md) | What keeps two replicas on one store from racing? |
-| [returning-disks](returning-disks.md) | What may a node do that comes back with an old copy of its disk? |
-| [identity](identity.md) | Who is a store, when addresses are reused and folders are copied? |
-| [copies](copies.md) | When may a copy replace its original, and when may kept data go? |
-| [irreversible-steps](irreversible-steps.md) | What proof does each step need that cannot be undone? |
-| [giving-up-a-store](giving-up-a-store.md) | When may a store that is damaged, gone or ousted be set aside? |
-| [no-remnants](no-remnants.md) | When may a replica clear keys that may have no other copy? |
-| [one-rule-for-disputes](one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
-| [parts-of-a-replica](parts-of-a-replica.md) | Where should a replica be cut, so that its parts can change one at a time? |
-| [current-reads](current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
-| [witnessed-reads](witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
-| [scans](scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
-| [batched-transactions](batched-transactions.md) | How does one node run all the transfers, and what did that gain? |
-| [coordinator-speed](coordinator-speed.md) | Where does a round of transfers spend its time, and what shortened it? |
-| [overlapping-rounds](overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
-| [locks-in-the-ranges](locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
-| [a-node-coordinates](a-node-coordinates.md) | How does any language make a safe payment, and what did that cost the Go client? |
-| [exactly-once](exactly-once.md) | How does a retried write apply once, without a record for every write? |
-| [failing-disks](failing-disks.md) | What does a node do when its disk fails? |
-| [damaged-disks](damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |
-| [hostile-writes](hostile-writes.md) | Can a client's write stop all three replicas? |
-| [memory](memory.md) | Who owns `node.memory`, and why is the gRPC server still our own? |
-| [scan-buffers](scan-buffers.md) | What bounds the blocks that running scans hold? |
-| [access](access.md) | Who may do what, and how does trust end? |
-| [upgrades](upgrades.md) | How does a cluster move to a new format? |
-| [old-folders](old-folders.md) | How do the folders of 9dd52c34 open for ever? |
-| [strangers](strangers.md) | What can somebody without a certificate make a node do? |
-| [clocks](clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |
-| [round-timestamps](round-timestamps.md) | How does a revision survive jq and JavaScript? |
-| [reverse-scans](reverse-scans.md) | How does a scan go from the last key to the first? |
-| [crowds](crowds.md) | Who is served when a crowd asks for more than fits in memory? |
-| [request-ids](request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
-| [system-keyspace](system-keyspace.md) | Where does a cluster keep its settings and audit trail, when users may have any key? |
-| [pins](pins.md) | How is history kept for a reader, without a request ever waiting for that? |
-| [outages](outages.md) | Which of the admitted outages are fixed, open or impossible to fix? |
-| [halting](halting.md) | What does a replica do with an entry that it cannot apply? |
-| [looking-after-itself](looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
+| [design-details](decisions/design-details.md) | What are the finer points of the rules in the architecture? |
+| [merge-by-majority](decisions/merge-by-majority.md) | How can two ranges merge while one of their three stores is down? |
+| [workers-and-exclusive-steps](decisions/workers-and-exclusive-steps.md) | What keeps two replicas on one store from racing? |
+| [returning-disks](decisions/returning-disks.md) | What may a node do that comes back with an old copy of its disk? |
+| [identity](decisions/identity.md) | Who is a store, when addresses are reused and folders are copied? |
+| [copies](decisions/copies.md) | When may a copy replace its original, and when may kept data go? |
+| [irreversible-steps](decisions/irreversible-steps.md) | What proof does each step need that cannot be undone? |
+| [giving-up-a-store](decisions/giving-up-a-store.md) | When may a store that is damaged, gone or ousted be set aside? |
+| [no-remnants](decisions/no-remnants.md) | When may a replica clear keys that may have no other copy? |
+| [one-rule-for-disputes](decisions/one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
+| [parts-of-a-replica](decisions/parts-of-a-replica.md) | Where should a replica be cut, so that its parts can change one at a time? |
+| [current-reads](decisions/current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
+| [witnessed-reads](decisions/witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
+| [scans](decisions/scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
+| [batched-transactions](decisions/batched-transactions.md) | How does one node run all the transfers, and what did that gain? |
+| [coordinator-speed](decisions/coordinator-speed.md) | Where does a round of transfers spend its time, and what shortened it? |
+| [overlapping-rounds](decisions/overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
+| [locks-in-the-ranges](decisions/locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
+| [a-node-coordinates](decisions/a-node-coordinates.md) | How does any language make a safe payment, and what did that cost the Go client? |
+| [exactly-once](decisions/exactly-once.md) | How does a retried write apply once, without a record for every write? |
+| [failing-disks](decisions/failing-disks.md) | What does a node do when its disk fails? |
+| [damaged-disks](decisions/damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |
+| [hostile-writes](decisions/hostile-writes.md) | Can a client's write stop all three replicas? |
+| [memory](decisions/memory.md) | Who owns `node.memory`, and why is the gRPC server still our own? |
+| [scan-buffers](decisions/scan-buffers.md) | What bounds the blocks that running scans hold? |
+| [access](decisions/access.md) | Who may do what, and how does trust end? |
+| [upgrades](decisions/upgrades.md) | How does a cluster move to a new format? |
+| [old-folders](decisions/old-folders.md) | How do the folders of 9dd52c34 open for ever? |
+| [strangers](decisions/strangers.md) | What can somebody without a certificate make a node do? |
+| [clocks](decisions/clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |
+| [round-timestamps](decisions/round-timestamps.md) | How does a revision survive jq and JavaScript? |
+| [reverse-scans](decisions/reverse-scans.md) | How does a scan go from the last key to the first? |
+| [crowds](decisions/crowds.md) | Who is served when a crowd asks for more than fits in memory? |
+| [request-ids](decisions/request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
+| [system-keyspace](decisions/system-keyspace.md) | Where does a cluster keep its settings and audit trail, when users may have any key? |
+| [pins](decisions/pins.md) | How is history kept for a reader, without a request ever waiting for that? |
+| [halting](decisions/halting.md) | What does a replica do with an entry that it cannot apply? |
+| [looking-after-itself](decisions/looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 
 ## Backups, feeds and lost majorities
 
 | | the question |
 | --- | --- |
-| [backups](backups.md) | How is a running cluster copied at one timestamp, followed, and restored to any time? |
-| [copies and their backups](copies-and-their-backups.md) | How does a cluster tell its own backups from those of a copy of its folders? |
-| [trusting a place](trusting-a-place.md) | How do the nodes know that a backup is in the right place, and whole? |
-| [feed](feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
-| [lost-majority](lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
-| [salvage](salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |
-| [restore](restore.md) | How are files loaded into a cluster that must serve nothing half loaded, and how long does it take? |
+| [backups](decisions/backups.md) | How is a running cluster copied at one timestamp, followed, and restored to any time? |
+| [copies and their backups](decisions/copies-and-their-backups.md) | How does a cluster tell its own backups from those of a copy of its folders? |
+| [trusting a place](decisions/trusting-a-place.md) | How do the nodes know that a backup is in the right place, and whole? |
+| [feed](decisions/feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
+| [lost-majority](decisions/lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
+| [salvage](decisions/salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |
+| [restore](decisions/restore.md) | How are files loaded into a cluster that must serve nothing half loaded, and how long does it take? |
 
 ## Speed
 
 | | the question |
 | --- | --- |
-| [baseline](baseline.md) | What did the first whole version do? Later ones are measured against it. |
-| [tail-latency](tail-latency.md) | How did the write p99 come down from seconds to milliseconds? |
-| [own-raft](own-raft.md) | Why does Seam implement Raft itself? |
-| [frames](frames.md) | How do thousands of ranges share one frame, one acknowledgement and one notice for each peer? |
-| [many-ranges](many-ranges.md) | What does a write cost among thousands of ranges, and what made its tail long there? |
-| [raft-log](raft-log.md) | Shared segment files for the logs, or Pebble? |
-| [version-layout](version-layout.md) | How are versions stored, and found? |
-| [engine-tuning](engine-tuning.md) | Where did Pebble stall? |
-| [request-path](request-path.md) | Who owns a request's memory, so that it makes no garbage? |
-| [straight-to-tables](straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
-| [steady-tail](steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
-| [fewer-writes](fewer-writes.md) | What does spacing out a busy connection's writes gain, and which older tunings gain nothing? |
-| [sharing-the-disk](sharing-the-disk.md) | What do flushes and compactions cost the log's syncs, at full size? |
-| [log-disk](log-disk.md) | How does a store find, and trust, a log on another disk? |
-| [dead-keys](dead-keys.md) | How does a scan get past what was deleted? |
-| [late-apply](late-apply.md) | When does a follower apply? |
-| [steady-state](steady-state.md) | What happens with more accounts than can be cached? |
-| [waiting-for-the-disk](waiting-for-the-disk.md) | What does a request that needs the disk delay? |
-| [table-summaries](table-summaries.md) | How do filters and indexes fit, with data 50 times the memory? |
-| [direct-scans](direct-scans.md) | Why does a scan read Pebble's tables itself? |
-| [value-separation](value-separation.md) | Can the engine write less, with values apart from their keys? |
-| [deleting-files](deleting-files.md) | Why did deleting a file stall the log? |
-| [reusing-tables](reusing-tables.md) | Where do the bytes go at full size, and why are new tables no longer written over old ones? |
-| [sixty-million](sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |
-| [catching-up](catching-up.md) | Why did a returning follower slow its leaders? |
-| [coming-back](coming-back.md) | Why did a restart under the full load end in a collapse? |
-| [transport](transport.md) | Frames or gRPC streams, between nodes? |
-| [round-trips](round-trips.md) | What do packets and wake-ups cost a lightly loaded server, and what waits around a pause or a kill? |
-| [client](client.md) | How does the Go client batch, route and wait? |
-| [client-module](client-module.md) | How does a Go program get the client without the node's API or dependencies? |
-| [client-cost](client-cost.md) | What do the Go client and the driver spend on a request, and how was the whole job measured? |
-| [whole-job](whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
-| [final-figures](final-figures.md) | Which runs are behind the guide to performance? |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
-| [failover](failover.md) | Why did a few ranges take a second to elect a leader after a kill? |
-| [transaction-api](transaction-api.md) | What does a transaction look like in Go, and how does etcd's `Txn` become one? |
-| [etcd-watch](etcd-watch.md) | How do thousands of etcd watches share feeds, and what does `Compact` do? |
-| [etcd-api](etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |
-| [etcd-write-tail](etcd-write-tail.md) | Why are the etcd API's slowest writes slow? |
-| [overload](overload.md) | Where is the queue when a node is offered too much? |
+| [tail-latency](decisions/tail-latency.md) | How did the write p99 come down from seconds to milliseconds? |
+| [own-raft](decisions/own-raft.md) | Why does Seam implement Raft itself? |
+| [frames](decisions/frames.md) | How do thousands of ranges share one frame, one acknowledgement and one notice for each peer? |
+| [many-ranges](decisions/many-ranges.md) | What does a write cost among thousands of ranges, and what made its tail long there? |
+| [raft-log](decisions/raft-log.md) | Shared segment files for the logs, or Pebble? |
+| [version-layout](decisions/version-layout.md) | How are versions stored, and found? |
+| [engine-tuning](decisions/engine-tuning.md) | Where did Pebble stall? |
+| [request-path](decisions/request-path.md) | Who owns a request's memory, so that it makes no garbage? |
+| [straight-to-tables](decisions/straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
+| [steady-tail](decisions/steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
+| [fewer-writes](decisions/fewer-writes.md) | What does spacing out a busy connection's writes gain, and which older tunings gain nothing? |
+| [sharing-the-disk](decisions/sharing-the-disk.md) | What do flushes and compactions cost the log's syncs, at full size? |
+| [log-disk](decisions/log-disk.md) | How does a store find, and trust, a log on another disk? |
+| [dead-keys](decisions/dead-keys.md) | How does a scan get past what was deleted? |
+| [late-apply](decisions/late-apply.md) | When does a follower apply? |
+| [steady-state](decisions/steady-state.md) | What happens with more accounts than can be cached? |
+| [waiting-for-the-disk](decisions/waiting-for-the-disk.md) | What does a request that needs the disk delay? |
+| [table-summaries](decisions/table-summaries.md) | How do filters and indexes fit, with data 50 times the memory? |
+| [direct-scans](decisions/direct-scans.md) | Why does a scan read Pebble's tables itself? |
+| [value-separation](decisions/value-separation.md) | Can the engine write less, with values apart from their keys? |
+| [deleting-files](decisions/deleting-files.md) | Why did deleting a file stall the log? |
+| [reusing-tables](decisions/reusing-tables.md) | Where do the bytes go at full size, and why are new tables no longer written over old ones? |
+| [sixty-million](decisions/sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |
+| [catching-up](decisions/catching-up.md) | Why did a returning follower slow its leaders? |
+| [coming-back](decisions/coming-back.md) | Why did a restart under the full load end in a collapse? |
+| [transport](decisions/transport.md) | Frames or gRPC streams, between nodes? |
+| [round-trips](decisions/round-trips.md) | What do packets and wake-ups cost a lightly loaded server, and what waits around a pause or a kill? |
+| [client](decisions/client.md) | How does the Go client batch, route and wait? |
+| [client-module](decisions/client-module.md) | How does a Go program get the client without the node's API or dependencies? |
+| [client-cost](decisions/client-cost.md) | What do the Go client and the driver spend on a request, and how was the whole job measured? |
+| [failover](decisions/failover.md) | Why did a few ranges take a second to elect a leader after a kill? |
+| [transaction-api](decisions/transaction-api.md) | What does a transaction look like in Go, and how does etcd's `Txn` become one? |
+| [etcd-watch](decisions/etcd-watch.md) | How do thousands of etcd watches share feeds, and what does `Compact` do? |
+| [etcd-api](decisions/etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |
+| [etcd-write-tail](decisions/etcd-write-tail.md) | Why are the etcd API's slowest writes slow? |
+| [overload](decisions/overload.md) | Where is the queue when a node is offered too much? |
 
 ## A cluster with no master
 
 | | the question |
 | --- | --- |
-| [membership](membership.md) | How does every node learn who is alive, and where the ranges are? |
-| [placement](placement.md) | How do thousands of leaders balance a cluster without stampeding? |
-| [archival](archival.md) | What happens when ten gigabytes are deleted at once? |
-| [seeing-a-moving-cluster](seeing-a-moving-cluster.md) | How do `seam check` and the console picture ranges that keep changing? |
-| [operator-commands](operator-commands.md) | What must be known before a node is drained, removed or declared gone? |
-| [truthful-status](truthful-status.md) | How does one node know why any range cannot serve? |
-| [lasting-faults](lasting-faults.md) | What keeps a range serving through a cut link, a firewall or a full disk that nobody mends? |
-| [slow-machines](slow-machines.md) | How is a machine that is slow but alive noticed, and avoided, within seconds? |
-| [new-load](new-load.md) | How does a new load get from three servers to all of them? |
-| [five-replicas](five-replicas.md) | How does a range come to keep five replicas, and where do they go? |
-| [gathered-marks](gathered-marks.md) | How does a read cover every range, without every node asking every store? |
-| [idle-nodes](idle-nodes.md) | What does a node spend while its cluster is idle? |
-| [resting-peers](resting-peers.md) | Why did 300 nodes that had just moved ranges fill a machine? |
-| [scale](scale.md) | What broke at 300 servers, and at 1,000? |
-| [fleet-again](fleet-again.md) | What did the fleet measure on the final code? |
-| [crowded-ranges](crowded-ranges.md) | Why does the promise check run out of time on a fleet? |
-| [handshakes](handshakes.md) | Why did 1,000 nodes with TLS collapse? |
-| [fleet](fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |
-| [containers](containers.md) | What did Seam need to run in containers, behind proxies, and with a log that nobody reads? |
+| [membership](decisions/membership.md) | How does every node learn who is alive, and where the ranges are? |
+| [placement](decisions/placement.md) | How do thousands of leaders balance a cluster without stampeding? |
+| [archival](decisions/archival.md) | What happens when ten gigabytes are deleted at once? |
+| [seeing-a-moving-cluster](decisions/seeing-a-moving-cluster.md) | How do `seam check` and the console picture ranges that keep changing? |
+| [operator-commands](decisions/operator-commands.md) | What must be known before a node is drained, removed or declared gone? |
+| [truthful-status](decisions/truthful-status.md) | How does one node know why any range cannot serve? |
+| [lasting-faults](decisions/lasting-faults.md) | What keeps a range serving through a cut link, a firewall or a full disk that nobody mends? |
+| [slow-machines](decisions/slow-machines.md) | How is a machine that is slow but alive noticed, and avoided, within seconds? |
+| [new-load](decisions/new-load.md) | How does a new load get from three servers to all of them? |
+| [five-replicas](decisions/five-replicas.md) | How does a range come to keep five replicas, and where do they go? |
+| [gathered-marks](decisions/gathered-marks.md) | How does a read cover every range, without every node asking every store? |
+| [idle-nodes](decisions/idle-nodes.md) | What does a node spend while its cluster is idle? |
+| [resting-peers](decisions/resting-peers.md) | Why did 300 nodes that had just moved ranges fill a machine? |
+| [crowded-ranges](decisions/crowded-ranges.md) | Why does the promise check run out of time on a fleet? |
+| [handshakes](decisions/handshakes.md) | Why did 1,000 nodes with TLS collapse? |
+| [containers](decisions/containers.md) | What did Seam need to run in containers, behind proxies, and with a log that nobody reads? |
 
 ## Knowing that it works
 
 | | the question |
 | --- | --- |
-| [structure](structure.md) | How was the core cut into parts and renamed, and what showed that its behavior stayed the same? |
-| [the-manual](the-manual.md) | What belongs in the manual, and how is it kept true? |
-| [simulator](simulator.md) | How is a rare schedule reached, and replayed? |
-| [recovery-model](recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
-| [black-box-check](black-box-check.md) | Do real processes keep the promises, judged from outside? |
-| [checking-transactions](checking-transactions.md) | How are transactions judged from outside, when callers die and replies are lost? |
-| [checking-answers](checking-answers.md) | How does the benchmark check every answer at full speed? |
-| [mutants](mutants.md) | Would the tests notice a guard that was gone? |
-| [delayed-threads](delayed-threads.md) | What finds a race between real threads, when the simulator has only one? |
-| [bug-index](bug-index.md) | Which bugs were known at 59bf68e or found since, and what became of each? |
-| [bugs](bugs.md) | What was found before that, and by what? |
-| [reviews](reviews.md) | What was attacked afterwards, and what held? |
-| [promise-list](promise-list.md) | What exactly is promised, and which test checks each promise? |
-| [promise-checks](promise-checks.md) | What did each check of the promises from outside find? |
-| [promise-verdicts](promise-verdicts.md) | Which of the promises of ef3e152a held on real processes, one by one? |
-| [resilience](resilience.md) | What did real processes do under each fault, and how long did it take? |
-| [admitted](admitted.md) | How does each defect stand that the journal had admitted, and each failure that it had not explained? |
-| [core-read-afresh](core-read-afresh.md) | What did a fresh reading of Raft, snapshots and merges try, and find? |
-| [review-of-raft](review-of-raft.md) | What did a second one find, with faults that the simulator lacks? |
-| [review-of-salvage](review-of-salvage.md) | What held when a tester tried to break salvage and restore? |
-| [review-of-salvage-tails](review-of-salvage-tails.md) | Does a salvage hold when splits, merges and moves are half done? |
-| [review-of-request-ids](review-of-request-ids.md) | Does a request ID apply once through every interface, also when its key spills? |
-| [review-of-the-clients](review-of-the-clients.md) | What did a second reading of the etcd API, the client's errors and reads of the past find? |
-| [upgrade-from-ef3e152a](upgrade-from-ef3e152a.md) | Does ef3e152a upgrade node by node, and does all that it stored open? |
-| [review-upgrades-and-pins](review-upgrades-and-pins.md) | Do upgrades, settings and pins hold up on real processes? |
-| [length-of-ci](length-of-ci.md) | Where did CI's time go, and what shortened it? |
-| [steady-tests](steady-tests.md) | Why did CI fail on tests that had always passed, and what did the long runs find? |
-| [flaky-tests](flaky-tests.md) | Which tests failed by bad luck, and how were they found? |
-| [undecidable-disks](undecidable-disks.md) | Which restored and copied disks can no system tell from sound ones? |
-| [changed-fault-tests](changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |
+| [structure](decisions/structure.md) | How was the core cut into parts and renamed, and what showed that its behavior stayed the same? |
+| [the-manual](decisions/the-manual.md) | What belongs in the manual, and how is it kept true? |
+| [simulator](decisions/simulator.md) | How is a rare schedule reached, and replayed? |
+| [recovery-model](decisions/recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
+| [black-box-check](decisions/black-box-check.md) | Do real processes keep the promises, judged from outside? |
+| [checking-transactions](decisions/checking-transactions.md) | How are transactions judged from outside, when callers die and replies are lost? |
+| [checking-answers](decisions/checking-answers.md) | How does the benchmark check every answer at full speed? |
+| [mutants](decisions/mutants.md) | Would the tests notice a guard that was gone? |
+| [delayed-threads](decisions/delayed-threads.md) | What finds a race between real threads, when the simulator has only one? |
+| [length-of-ci](decisions/length-of-ci.md) | Where did CI's time go, and what shortened it? |
+| [undecidable-disks](decisions/undecidable-disks.md) | Which restored and copied disks can no system tell from sound ones? |
+
+## Runs
+
+| | the question |
+| --- | --- |
+| [baseline](runs/baseline.md) | What did the first whole version do? Later ones are measured against it. |
+| [whole-job](runs/whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
+| [final-figures](runs/final-figures.md) | Which runs are behind the guide to performance? |
+| [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
+| [scale](runs/scale.md) | What broke at 300 servers, and at 1,000? |
+| [fleet-again](runs/fleet-again.md) | What did the fleet measure on the final code? |
+| [fleet](runs/fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |
+| [promise-checks](runs/promise-checks.md) | What did each check of the promises from outside find? |
+| [promise-verdicts](runs/promise-verdicts.md) | Which of the promises of ef3e152a held on real processes, one by one? |
+| [resilience](runs/resilience.md) | What did real processes do under each fault, and how long did it take? |
+| [upgrade-from-ef3e152a](runs/upgrade-from-ef3e152a.md) | Does ef3e152a upgrade node by node, and does all that it stored open? |
+
+## Reviews
+
+| | the question |
+| --- | --- |
+| [outages](reviews/outages.md) | Which of the admitted outages are fixed, open or impossible to fix? |
+| [reviews](reviews/reviews.md) | What was attacked afterwards, and what held? |
+| [promise-list](reviews/promise-list.md) | What exactly is promised, and which test checks each promise? |
+| [admitted](reviews/admitted.md) | How does each defect stand that the journal had admitted, and each failure that it had not explained? |
+| [core-read-afresh](reviews/core-read-afresh.md) | What did a fresh reading of Raft, snapshots and merges try, and find? |
+| [review-of-raft](reviews/review-of-raft.md) | What did a second one find, with faults that the simulator lacks? |
+| [review-of-salvage](reviews/review-of-salvage.md) | What held when a tester tried to break salvage and restore? |
+| [review-of-salvage-tails](reviews/review-of-salvage-tails.md) | Does a salvage hold when splits, merges and moves are half done? |
+| [review-of-request-ids](reviews/review-of-request-ids.md) | Does a request ID apply once through every interface, also when its key spills? |
+| [review-of-the-clients](reviews/review-of-the-clients.md) | What did a second reading of the etcd API, the client's errors and reads of the past find? |
+| [review-upgrades-and-pins](reviews/review-upgrades-and-pins.md) | Do upgrades, settings and pins hold up on real processes? |
+| [steady-tests](reviews/steady-tests.md) | Why did CI fail on tests that had always passed, and what did the long runs find? |
+| [flaky-tests](reviews/flaky-tests.md) | Which tests failed by bad luck, and how were they found? |
+| [changed-fault-tests](reviews/changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |
+
+## Bugs
+
+| | the question |
+| --- | --- |
+| [bug-index](bugs/README.md) | Which bugs were known at 59bf68e or found since, and what became of each? |
+| [bugs](bugs/earlier.md) | What was found before that, and by what? |
 
 ## Replaced
 
@@ -175,11 +191,11 @@ An entry above that was replaced only in part says so at its top.
 
 | | the question | replaced by |
 | --- | --- | --- |
-| [transactions](transactions.md) | How does money move between ranges, when a few accounts are in most transfers? | [batched-transactions](batched-transactions.md) |
-| [rebuilding-a-range](rebuilding-a-range.md) | How is a range that has lost its majority rebuilt, in the midst of any change? | [lost-majority](lost-majority.md) |
-| [write-behind](write-behind.md) | How is Pebble kept off the workers' path? | [straight-to-tables](straight-to-tables.md) |
-| [stepping-aside](stepping-aside.md) | How do compactions leave the cores to requests, without privilege? | nothing: it gained nothing |
-| [measurements](measurements.md) | Which commit is behind each figure in the guides, and what did earlier runs give? | [whole-job](whole-job.md) |
-| [earlier-figures](earlier-figures.md) | What was measured before the steady path was redesigned? | [whole-job](whole-job.md) |
-| [earlier-scale](earlier-scale.md) | What did the fleet measure before Raft was replaced? | [fleet](fleet.md) |
-| [first-promise-list](first-promise-list.md) | What did the first release promise? | [promise-list](promise-list.md) |
+| [transactions](decisions/transactions.md) | How does money move between ranges, when a few accounts are in most transfers? | [batched-transactions](decisions/batched-transactions.md) |
+| [rebuilding-a-range](decisions/rebuilding-a-range.md) | How is a range that has lost its majority rebuilt, in the midst of any change? | [lost-majority](decisions/lost-majority.md) |
+| [write-behind](decisions/write-behind.md) | How is Pebble kept off the workers' path? | [straight-to-tables](decisions/straight-to-tables.md) |
+| [stepping-aside](decisions/stepping-aside.md) | How do compactions leave the cores to requests, without privilege? | nothing: it gained nothing |
+| [measurements](runs/measurements.md) | Which commit is behind each figure in the guides, and what did earlier runs give? | [whole-job](runs/whole-job.md) |
+| [earlier-figures](runs/earlier-figures.md) | What was measured before the steady path was redesigned? | [whole-job](runs/whole-job.md) |
+| [earlier-scale](runs/earlier-scale.md) | What did the fleet measure before Raft was replaced? | [fleet](runs/fleet.md) |
+| [first-promise-list](reviews/first-promise-list.md) | What did the first release promise? | [promise-list](reviews/promise-list.md) |

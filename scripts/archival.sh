@@ -13,7 +13,7 @@
 # traffic in requests a second (5000). SEAM names the program. Details are kept in OUT.
 #
 # PAUSE is off by default, as only the caller knows how to stop a server. Set it to measure a return by snapshots:
-# the paused one of three was sent 5,072 MB, and at most 532 MB were staged (journal/archival.md).
+# the paused one of three was sent 5,072 MB, and at most 532 MB were staged (journal/decisions/archival.md).
 set -eu
 out=$1 gigabytes=$2 seconds=$3
 shift 3

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Cuts the Go client's own module from the release that is checked out, and tags it. See journal/client-module.md.
+# Cuts the Go client's own module from the release that is checked out, and tags it. See journal/decisions/client-module.md.
 #
 # The cut is a commit on no branch, with only the packages that the client and the API import, each at its usual
 # path. A module is one folder, so they make three, which require each other at the release's version.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Checks the list of promises (journal/promise-list.md) from outside, with new seeds.
+# Checks the list of promises (journal/reviews/promise-list.md) from outside, with new seeds.
 #
 #   promises.sh OUT [LANE...]
 #

@@ -32,11 +32,11 @@ func main() {
 	addr := flag.String("addr", "127.0.0.1:5432", "the primary")
 	flag.IntVar(&b.connections, "connections", 64, "how many connections share the transfers")
 	// Batching is off by default, since Seam's callers commit each transfer by itself. Turn it on for PostgreSQL at
-	// its best: on Zipf accounts it paid 44,100 a second against 4,100 (docs/performance.md, journal/transactions.md).
+	// its best: on Zipf accounts it paid 44,100 a second against 4,100 (docs/performance.md, journal/decisions/transactions.md).
 	flag.IntVar(&b.batch, "batch", 1, "the most waiting transfers that share one commit")
 	flag.IntVar(&cfg.Accounts, "accounts", cfg.Accounts, "how many accounts to open")
 	flag.Float64Var(&cfg.Skew, "skew", cfg.Skew, "the exponent of the accounts' Zipf distribution; 0 is uniform")
-	// It is off by default, for the reason at transfers.Config.House (journal/transactions.md).
+	// It is off by default, for the reason at transfers.Config.House (journal/decisions/transactions.md).
 	flag.BoolVar(&cfg.House, "house", cfg.House, "make one house account a side of every transfer")
 	flag.Float64Var(&cfg.Rate, "rate", cfg.Rate, "transfers a second; 0 is a closed loop")
 	flag.IntVar(&cfg.Concurrency, "concurrency", cfg.Concurrency, "transfers in flight in a closed loop")

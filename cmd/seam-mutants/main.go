@@ -23,7 +23,7 @@ var (
 	tree = flag.String("tree", ".", "the root of the source")
 	only = flag.String("only", "", "a regular expression for the mutants' rules and names")
 	// -search finds the tests that catch a mutant. It is off by default, as a named test costs little more than
-	// compiling: 128 took 3 minutes on 12 cores (journal/mutants.md). Give it for a new mutant. No search was timed.
+	// compiling: 128 took 3 minutes on 12 cores (journal/decisions/mutants.md). Give it for a new mutant. No search was timed.
 	search   = flag.String("search", "", "run all the tests of these packages, separated by commas, and list those that fail")
 	parallel = flag.Int("parallel", min(runtime.GOMAXPROCS(0), 12), "how many cores to use")
 )

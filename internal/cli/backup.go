@@ -93,7 +93,7 @@ until "seam backup stop". See docs/backup.md.`,
 	f.StringVar(&req.To, "to", "", "the `DIR` for the files, or s3://BUCKET/PREFIX")
 	f.DurationVar(&pin, "pin", defaultBackupPin, "how long to keep history, so that the next backup need copy only changes; deletes free no space meanwhile; with 0 each backup is full")
 	// --follow bounds what a disaster loses to seconds. It is off by default, as it writes files until it is stopped. Give it in production.
-	// --full lets older files be pruned, and is off as it copies everything. --detach is for scripts (journal/backups.md).
+	// --full lets older files be pruned, and is off as it copies everything. --detach is for scripts (journal/decisions/backups.md).
 	f.BoolVar(&req.Follow, "follow", false, "keep adding what changes, and print each new timestamp")
 	f.BoolVar(&req.Full, "full", false, "also write a full backup, so that older files can be pruned")
 	f.BoolVar(&detach, "detach", false, "with --follow: return once the first backup is done")

@@ -77,7 +77,7 @@ it began; but of two writes made in turn while it runs, it may show only the sec
 	keysOnly := cmd.Flags().Bool("keys-only", false, "leave out the values")
 	reverse := cmd.Flags().Bool("reverse", false, "go from the last key to the first")
 	count := cmd.Flags().Bool("count", false, "print only how many keys there are")
-	// --snapshot is off by default, for the reasons at client.Snapshot (journal/scans.md).
+	// --snapshot is off by default, for the reasons at client.Snapshot (journal/decisions/scans.md).
 	snapshot := cmd.Flags().Bool("snapshot", false, "make a cheaper scan, which is not linearizable")
 	cmd.MarkFlagsMutuallyExclusive("count", "limit")
 	var bounds spanArgs

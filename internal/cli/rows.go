@@ -55,7 +55,7 @@ A bad row is named by its line. A file is checked before any of it is written. A
 is written up to its first bad row.`,
 		Example: "  seam import accounts.jsonl\n  gunzip -c accounts.jsonl.gz | seam import -",
 	}
-	// --overwrite is off by default, for the reasons at rows.Filler (journal/backups.md).
+	// --overwrite is off by default, for the reasons at rows.Filler (journal/decisions/backups.md).
 	overwrite := cmd.Flags().Bool("overwrite", false, "replace the values of keys that have one")
 	keyCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, _ [][]byte) error {
 		escaped, _ := cmd.Flags().GetBool("escaped")

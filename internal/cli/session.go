@@ -69,7 +69,7 @@ func (s *session) addFlags(cmd *cobra.Command, timeout time.Duration) {
 	s.given = f.Changed
 	f.StringSliceVar(&s.endpoints, "endpoints", nil, "any nodes of the cluster, as `ADDR,...` (or SEAM_ENDPOINTS; default "+defaultEndpoint+")")
 	// --certs and --insecure, like SEAM_CERTS and SEAM_INSECURE, are both off by default, so that nothing goes in the
-	// clear by accident. Give the one that the nodes have. node.Config says what each gains (journal/access.md).
+	// clear by accident. Give the one that the nodes have. node.Config says what each gains (journal/decisions/access.md).
 	f.StringVar(&s.certsDir, "certs", "", "the `DIR` that holds ca.crt and an admin or client certificate (or SEAM_CERTS)")
 	f.BoolVar(&s.insecure, "insecure", false, "connect without TLS (or SEAM_INSECURE=1)")
 	f.BoolVar(&s.json, "json", false, "print JSON")

@@ -17,7 +17,7 @@ func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
 	id := new(string)
 	const usage = "an `ID` under which the write applies once, however often the command is run"
 	// --request-id and --request-date are off by default, for the reasons at client.RequestID and
-	// client.DatedRequestID (journal/exactly-once.md, journal/request-ids.md).
+	// client.DatedRequestID (journal/decisions/exactly-once.md, journal/decisions/request-ids.md).
 	cmd.Flags().Func("request-id", usage, func(text string) error {
 		if *id = text; text == "" { // a variable that was never set must not let the write apply twice
 			return errors.New("a request ID cannot be empty")

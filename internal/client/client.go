@@ -41,7 +41,7 @@ type Config struct {
 	// been reused counts as one that is down.
 	//
 	// It is empty by default, as few callers have the ID at hand. Set it wherever another cluster may come to have one
-	// of the addresses: it rules out paying into that one. No gain was measured (journal/bugs.md, "A new client paid
+	// of the addresses: it rules out paying into that one. No gain was measured (journal/bugs/earlier.md, "A new client paid
 	// into another cluster").
 	Cluster string
 	// TLS secures every connection. If nil, connections are in plain text. If it has
@@ -49,7 +49,7 @@ type Config struct {
 	// error closes the connection.
 	//
 	// It gains encryption and a role, and is off by default as it needs certificates. Set it for nodes that run with
-	// --certs (journal/access.md). In one run its cost was lost in the noise (journal/earlier-figures.md).
+	// --certs (journal/decisions/access.md). In one run its cost was lost in the noise (journal/runs/earlier-figures.md).
 	TLS *tls.Config
 	// Zone makes follower reads prefer the replicas in that zone.
 	//

@@ -34,7 +34,7 @@ var (
 
 const useTCP = "this client does not speak HTTP or gRPC, so any proxy on the way must pass plain TCP"
 
-// A link carries frames to one node and back; journal/client.md says why it is not
+// A link carries frames to one node and back; journal/decisions/client.md says why it is not
 // a gRPC stream. One goroutine receives. A write never waits.
 type link struct {
 	nc     net.Conn

@@ -87,7 +87,7 @@ func AtConfirmed(timestamp int64) ReadOption {
 //
 // It spares the leader, and is off by default as it is not linearizable. Use it where an answer may be seconds
 // old. A follower read once took 1.6 ms at the median and a current one 2.9, before those were made quicker
-// (journal/witnessed-reads.md).
+// (journal/decisions/witnessed-reads.md).
 func Recent() ReadOption {
 	return ReadOption{is: optRecent, apply: func(o readOptions, _ ReadOption) readOptions {
 		o.mode, o.timestamp, o.confirmed = seampb.Read_RECENT, 0, false
@@ -103,7 +103,7 @@ func Recent() ReadOption {
 //
 // That is why it is off by default. Use it where that order does not matter, above all if many callers scan a
 // large cluster. With eight callers scanning eight ranges, it took 6.5 ms at the median against 10, and with one
-// it gained little (journal/scans.md).
+// it gained little (journal/decisions/scans.md).
 func Snapshot() ReadOption {
 	return ReadOption{is: optSnapshot, apply: func(o readOptions, _ ReadOption) readOptions {
 		o.snapshot = true
@@ -176,7 +176,7 @@ func Reverse() ReadOption {
 // to every range of the span.
 //
 // That is why it is off by default. Use it to read further pages by hand. Neither its gain nor its cost was
-// measured (journal/client.md).
+// measured (journal/decisions/client.md).
 func ForPaging() ReadOption {
 	return ReadOption{is: optForPaging, apply: func(o readOptions, _ ReadOption) readOptions {
 		o.forPaging = true
@@ -226,7 +226,7 @@ func (o *WriteOption) check(by *callKind) error { return cmp.Or(o.err, by.refuse
 // elsewhere. Each such write then costs about as much as a transaction.
 //
 // Writes have no name by default, as the client's own retries apply once without one, and a record for every write
-// raised the engine's CPU for a request from about 13 µs to 21 (journal/exactly-once.md). Name a write that
+// raised the engine's CPU for a request from about 13 µs to 21 (journal/decisions/exactly-once.md). Name a write that
 // another call or process may repeat.
 func RequestID(id string) WriteOption {
 	o := WriteOption{given: optRequestID, requestID: id}
@@ -268,7 +268,7 @@ func WithPrevious() WriteOption { return WriteOption{given: optPrevious} }
 // version of its own, where those of a batch would share one. [Client.Add] always returns it.
 //
 // That is why it is off by default: a busy counter's history grows with every such add. Use it only where the caller needs
-// the total; [BalanceOf] puts it in a journal entry for less. Its cost was not measured (journal/batched-transactions.md).
+// the total; [BalanceOf] puts it in a journal entry for less. Its cost was not measured (journal/decisions/batched-transactions.md).
 func WithTotal() WriteOption { return WriteOption{given: optTotal} }
 
 // MustExist makes an add fail with [ErrAbsent] if its key has no value. A [Txn.Transfer] applies it to both.

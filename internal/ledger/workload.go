@@ -51,16 +51,16 @@ type Config struct {
 	// HotRate is how many more adds a second go to it, in an open loop of their own.
 	//
 	// It is off by default, as House already gives the ledger its busy key. Set it to measure one key apart: 20,000
-	// adds a second beside 100,000 ops/s had a p99 of 4.2 ms (journal/earlier-figures.md, journal/measurements.md).
+	// adds a second beside 100,000 ops/s had a p99 of 4.2 ms (journal/runs/earlier-figures.md, journal/runs/measurements.md).
 	HotRate float64
 	// RequestIDs gives each write of the traffic one. The house account's are dated.
 	//
 	// It is off by default, as the client's retries apply once without them. Set it to measure their records, which
-	// raised the engine's CPU for a request from about 13 µs to 21 (journal/exactly-once.md).
+	// raised the engine's CPU for a request from about 13 µs to 21 (journal/decisions/exactly-once.md).
 	RequestIDs bool
 	// Feed follows the traffic with a feed of all its keys, checks that against the acknowledged writes, and reports its delay.
 	//
-	// It is off by default, as the main job has no feed. Set it to measure what one costs (journal/feed.md).
+	// It is off by default, as the main job has no feed. Set it to measure what one costs (journal/decisions/feed.md).
 	Feed bool
 
 	// Rate is in requests a second. At 0 the loop is closed, and Concurrency
@@ -71,7 +71,7 @@ type Config struct {
 	// Settle is a pause between loading and the traffic, in which a new cluster can balance.
 	//
 	// It is off by default, as it lengthens the run. Set it on a large or new cluster. Runs at scale waited 45 to 90
-	// s, and the gain was not measured apart (journal/scale.md).
+	// s, and the gain was not measured apart (journal/runs/scale.md).
 	Settle time.Duration
 	// Stop, if it is closed, ends the traffic before Duration has passed.
 	Stop <-chan struct{}
@@ -82,7 +82,7 @@ type Config struct {
 
 	// Archive deletes old spans of the journal, so that ranges merge under the traffic. It is off by default, so that
 	// a plain run measures the traffic alone. Set it for the main job, as bench/ does. With light archival the write
-	// p99 was 12.5, 7.3 and 7.7 ms, against 7.5, 7.3 and 6.8 (journal/earlier-figures.md, journal/measurements.md).
+	// p99 was 12.5, 7.3 and 7.7 ms, against 7.5, 7.3 and 6.8 (journal/runs/earlier-figures.md, journal/runs/measurements.md).
 	Archive bool
 	// ArchiveRate is in spans a second. It sizes the backlog even without Archive.
 	ArchiveRate float64

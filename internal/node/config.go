@@ -29,7 +29,7 @@ type Config struct {
 	// LogDir is a folder for the Raft log, on another disk.
 	//
 	// It is empty by default, as most machines have one disk. Set it where there are two, so that the log's syncs
-	// do not wait behind compactions. No gain was measured, for want of a second disk (journal/log-disk.md).
+	// do not wait behind compactions. No gain was measured, for want of a second disk (journal/decisions/log-disk.md).
 	LogDir string
 	// Listen is where peers and clients connect. Port 0 picks a free one.
 	Listen string
@@ -39,7 +39,7 @@ type Config struct {
 	// HTTP is where metrics, health and the console are served, if anywhere.
 	//
 	// It is off by default, as it opens a second port. Set it on any node that is monitored. No gain was measured.
-	// journal/strangers.md says what a stranger can do at that port, and no entry discusses the default.
+	// journal/decisions/strangers.md says what a stranger can do at that port, and no entry discusses the default.
 	HTTP string
 	// Join lists nodes of the cluster, and may include this one.
 	Join []string
@@ -52,15 +52,15 @@ type Config struct {
 	//
 	// A Zone spreads each range over zones, so that it can outlast the loss of one. There is none by default, as a
 	// node cannot tell which machines fail together. Set it wherever there are several. No gain was measured against a
-	// cluster without zones (journal/placement.md).
+	// cluster without zones (journal/decisions/placement.md).
 	Machine, Zone string
 
 	// Exactly one of CertsDir and Insecure must be set.
 	//
 	// Neither is on by default, so that nobody runs unprotected by accident. CertsDir gains encryption, roles and
-	// revocation (journal/access.md), and is for any cluster whose data matters. Insecure saves making certificates,
+	// revocation (journal/decisions/access.md), and is for any cluster whose data matters. Insecure saves making certificates,
 	// and is for trials. It gains no measured speed: in one run at 175,000 ops/s, the cost of TLS was lost in the
-	// noise (journal/earlier-figures.md, journal/measurements.md).
+	// noise (journal/runs/earlier-figures.md, journal/runs/measurements.md).
 	CertsDir string
 	Insecure bool
 
@@ -69,7 +69,7 @@ type Config struct {
 	//
 	// It is empty here by default, as only the caller knows of such a folder. "seam start" gives /dev/shm where there
 	// is one, and so should any other caller. A restart of the process then need not be recorded in every range, which
-	// took 2.2 to 3.0 s for 8,001 ranges after a power cut (journal/returning-disks.md).
+	// took 2.2 to 3.0 s for 8,001 ranges after a power cut (journal/decisions/returning-disks.md).
 	SyncCounterDir string
 	// Settings default to settings.Default().
 	Settings settings.Settings
@@ -127,7 +127,7 @@ func (c *Config) complete() error {
 		c.Settings = settings.Default()
 	}
 	if c.Workers == 0 {
-		// They must keep up while a peer is away, and this node leads half as much again (journal/steady-tail.md).
+		// They must keep up while a peer is away, and this node leads half as much again (journal/decisions/steady-tail.md).
 		c.Workers = min(max(cores/2, cores-2, 1), 8)
 	}
 	if c.FS == nil {

@@ -15,16 +15,16 @@ import (
 // cores is how many the process may use, before TuneRuntime adds processors.
 var cores = runtime.GOMAXPROCS(0)
 
-// A node with fewer than enoughCores gets spare processors. A larger one is quicker without (journal/fewer-writes.md).
+// A node with fewer than enoughCores gets spare processors. A larger one is quicker without (journal/decisions/fewer-writes.md).
 const enoughCores, spareProcessors = 4, 2
 
 // TuneRuntime fits Go's scheduler and garbage collector to a node; see
-// journal/tail-latency.md. It affects the whole process, so only a process that is
+// journal/decisions/tail-latency.md. It affects the whole process, so only a process that is
 // one node should call it. GOMAXPROCS, GOMEMLIMIT and GOGC take precedence.
 //
 // Those three are unset by default, as the node fits itself to its cores and to node.memory. Set one only to
 // experiment. GOGC=400 gained nothing beyond the noise, and GOMAXPROCS gives up a small node's spare processors
-// (journal/tail-latency.md). No gain from GOMEMLIMIT was measured.
+// (journal/decisions/tail-latency.md). No gain from GOMEMLIMIT was measured.
 func TuneRuntime(s settings.Settings) {
 	tuneMalloc()
 	if quota := cores < runtime.NumCPU(); !quota && cores < enoughCores && os.Getenv("GOMAXPROCS") == "" {

@@ -14,7 +14,7 @@ Each leader passes the forfeit to its range in its next entry. That leaves one g
 | `init --force` on a sole voter that knows other stores | A forfeit. |
 | `init --force` on a cluster's only store | Nothing. One disk has each request whole or not at all, so a repeat applies once. A lineage would keep a copy that was vouched for by mistake from yielding to its cluster. The votes that a running client holds are [refused in another way](bug-votes-outlived-a-restore.md). |
 | `node remove --force` beside a disk that is known to be old | It is refused. If the disk is restored later, the range waits for the word. |
-| `node remove --force` beside a rebooted disk | Nothing, as [no loss can be seen](../undecidable-disks.md#x5-a-forced-removal-beside-a-rebooted-disk). If proof comes, the cluster refuses requests until the word. A forfeit here would leave every repeat unknown after a mere reboot, against P34. Without one a repeat can pay twice, which is [a known issue](bug-removal-beside-a-restore.md). |
+| `node remove --force` beside a rebooted disk | Nothing, as [no loss can be seen](../decisions/undecidable-disks.md#x5-a-forced-removal-beside-a-rebooted-disk). If proof comes, the cluster refuses requests until the word. A forfeit here would leave every repeat unknown after a mere reboot, against P34. Without one a repeat can pay twice, which is [a known issue](bug-removal-beside-a-restore.md). |
 
 | other options | why not |
 | --- | --- |
@@ -33,7 +33,7 @@ Each leader passes the forfeit to its range in its next entry. That leaves one g
 - A backup from before the word is fenced, and a client whose nodes have all rebooted must be restarted.
 - `InitRequest`, `InitResponse` and `Writes` have a new field each, and the top bit of a recovery's ID marks a forfeit.
 
-Two old disks that nothing shows to be old lose writes in the same way, and [that cannot be helped](../undecidable-disks.md).
+Two old disks that nothing shows to be old lose writes in the same way, and [that cannot be helped](../decisions/undecidable-disks.md).
 
 ## Changed tests
 

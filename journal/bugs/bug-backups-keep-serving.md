@@ -3,7 +3,7 @@
 **How it showed.** A range moved from A, B and C to D, E and F. The first three were then put back to before the move, and all six were started after a reboot. Whenever A, B and C met each other first, they served the old value while D, E and F
 served the new one, and neither side stopped (P3, P12, P51). If the later three had started first, all six became one cluster.
 
-**The cause.** Until they meet another node, three such disks [look like a power cut](../undecidable-disks.md#x1-two-restored-disks), so their ranges record the restart. Evidence that a disk is old was weighed only until then.
+**The cause.** Until they meet another node, three such disks [look like a power cut](../decisions/undecidable-disks.md#x1-two-restored-disks), so their ranges record the restart. Evidence that a disk is old was weighed only until then.
 The later side kept them out and logged a warning, and nothing told them to stop.
 
 **Two attempts fell short.** The first looked for proof only in a vetting, but a peer is not vetted if it is known already, or if its copy runs on this side. The second weighed one peer's proof whole, before any of it was heard, and had the node exit.

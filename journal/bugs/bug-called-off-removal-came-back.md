@@ -8,7 +8,7 @@
 
 **The fix.** A write-off counts how often it has been called off, and a mark carries that count. A mark whose count is lower is void, at any node and in any order of news, with no clock involved.
 `--cancel` asks every node. It is refused if one has the mark, or if most voters of some range are silent, and otherwise all of them record it. A node that has recorded it refuses the rest of the old command.
-A gone store also [stays while it is needed](../giving-up-a-store.md), so removals that still meet, as when `PEERS` is lost, cost a salvage and no write.
+A gone store also [stays while it is needed](../decisions/giving-up-a-store.md), so removals that still meet, as when `PEERS` is lost, cost a salvage and no write.
 
 **Why a mark may be taken back.** Apart from moving replicas, a mark lets a wide quorum or a survey do without the store. Both need a survey, in which every store that is not gone must have the same roster.
 A call-off is recorded at a store that lacks the mark and then never takes it, so no such survey has passed, or will.

@@ -1,6 +1,6 @@
 # One caller could have status call a sound range unavailable
 
-This is N13 of [the check of the promises](../promise-checks.md). No answer was wrong.
+This is N13 of [the check of the promises](../runs/promise-checks.md). No answer was wrong.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In [a replay](../promise-checks.md) under TLS with seed 842216590, one clock was a year behind when every machine rebooted. That node refused every peer and client with "bad certificate",
+In [a replay](../runs/promise-checks.md) under TLS with seed 842216590, one clock was a year behind when every machine rebooted. That node refused every peer and client with "bad certificate",
 and logged nothing of it. Two ranges waited for it for two minutes, and served within six seconds once its clock was put right by hand. P39 says that one wrong clock is ignored, however wrong.
 
 ## The cause

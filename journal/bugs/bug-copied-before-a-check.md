@@ -1,6 +1,6 @@
 # A wrong leader was copied over both followers before any check
 
-The last part of this, the known issue `copied-before-a-check`, ended when [remnants were deleted](../no-remnants.md).
+The last part of this, the known issue `copied-before-a-check`, ended when [remnants were deleted](../decisions/no-remnants.md).
 
 ## How it showed
 

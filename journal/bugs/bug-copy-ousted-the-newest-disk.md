@@ -7,7 +7,7 @@ With one copy and one lost disk, the original had the only copy of 100 acknowled
 
 **The cause.** A process that finds itself named by a later tenure is ousted, and its node set the store aside at once. Nothing asked whether the successor still ran, or whether any range needed the store.
 
-**The fix.** [One gate](../giving-up-a-store.md). If the successor has stopped, the original takes over again in a new incarnation. Otherwise it stays, serving nobody, until the ranges can spare it.
+**The fix.** [One gate](../decisions/giving-up-a-store.md). If the successor has stopped, the original takes over again in a new incarnation. Otherwise it stays, serving nobody, until the ranges can spare it.
 A folder that is refused as a copy is also no longer told simply to be emptied, since it may be the newer.
 
 **The tests.** `TestNewestDisksTakeOverFromCopiesThatRanElsewhere`, `TestOustedStoreWithTheLastWriteStaysUntilItsCopyStops` and `TestSalvageNamesAStoreThatWasSetAside`.

@@ -9,7 +9,7 @@
 **The fix** is in `store/peak.go`. The copy can tell that none has. An acknowledgement counts in full only for entries after the record of its incarnation, so the copy holds that record first.
 A copy that the counter shows to be old now marks the counter as only waiting. The mark goes as soon as any replica logs or installs its record, before that is acknowledged. While the mark stands, the next disk need only reach the peak.
 
-**Why it is safe.** That disk still begins a new incarnation, and counts as rebooted. [The model](../recovery-model.md) treats every restored disk so, and needed no change.
+**Why it is safe.** That disk still begins a new incarnation, and counts as rebooted. [The model](../decisions/recovery-model.md) treats every restored disk so, and needed no change.
 What the copy helped to commit without its record took a wide quorum, so every other voter has it.
 
 **The cost.** The mark is in the peak's top bits. An earlier build takes that for a peak which no disk reaches, and so waits.

@@ -1,6 +1,6 @@
 # An older copy passed the sync counter
 
-**Who found it.** It was [known from reading](../returning-disks.md#what-the-sync-counter-does-not-cover).
+**Who found it.** It was [known from reading](../decisions/returning-disks.md#what-the-sync-counter-does-not-cover).
 
 **How it showed.** Two nodes were copied, and moved to other machines, where they acknowledged a write. The copies were put back on the first machines, which had not rebooted. They counted in full, and served the old value without the third node.
 

@@ -1,6 +1,6 @@
 # A burst of Locks, or of large writes, shut other callers out
 
-This is [U16](../admitted.md#unexplained-failures). It cost time, and no data (P45).
+This is [U16](../reviews/admitted.md#unexplained-failures). It cost time, and no data (P45).
 
 **How it showed.** `costly` failed one run of two, with 32 threads on six cores that it shared. During "listings of many locks" ranges were unavailable for 70 s.
 During the next burden, two calls of the etcd API were each refused for 10 s. These were two bugs. Each burden was then played alone, while another caller's puts were timed. The scenario is unchanged.

@@ -1,6 +1,6 @@
 # Crowded scans and transactions starved each other
 
-**Who found it.** The check of the promises on 306 servers. [That entry](../crowded-ranges.md) has how it showed, the cause and the first attempts.
+**Who found it.** The check of the promises on 306 servers. [That entry](../decisions/crowded-ranges.md) has how it showed, the cause and the first attempts.
 
 **The fix.** Ranges on which scans keep meeting take turns by the cluster's clock (`admission/crowd.go`). Scans begin together at the start of a period, and their fences end by five eighths of it.
 So all those ranges are free at the same time. A period is 34 to 537 ms, by how long commits and fences take. [A queue of claims](bug-queue-for-a-span.md) was a second cause.

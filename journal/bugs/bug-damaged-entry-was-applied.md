@@ -20,4 +20,4 @@ To halt on arrival as well was simpler, but one flipped bit would then have cost
 
 **The cost.** Five bytes in each change, one more CRC of each entry on a follower, and one on the leader for each follower.
 
-**The tests.** `TestEntryThatIsDamagedOnItsWayIsSentAgain`, `TestChangeThatIsDamagedOnItsWayIsSentAgain` and `TestReplicaHaltsAtADamagedEntryInItsOwnLog`. The tests of checks had used this bug to make a replica wrong, and [now give the entry a new checksum](../changed-fault-tests.md#entries-that-are-damaged-on-purpose).
+**The tests.** `TestEntryThatIsDamagedOnItsWayIsSentAgain`, `TestChangeThatIsDamagedOnItsWayIsSentAgain` and `TestReplicaHaltsAtADamagedEntryInItsOwnLog`. The tests of checks had used this bug to make a replica wrong, and [now give the entry a new checksum](../reviews/changed-fault-tests.md#entries-that-are-damaged-on-purpose).

@@ -1,6 +1,6 @@
 # A damaged store was replaced late if its node also moved
 
-**Found by** [a test that failed now and then](../changed-fault-tests.md), `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved`. Its name was `damaged-store-replaced-late`.
+**Found by** [a test that failed now and then](../reviews/changed-fault-tests.md), `TestNodeDisownsEachDamagedStoreThoughItHasSinceMoved`. Its name was `damaged-store-replaced-late`.
 
 **How it showed.** A node set its damaged store aside, and started at a new address. Its ranges could then lack a replica for `node.dead-after`.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A disputed range kept a learner for good, in one of twenty storms that plant differences ([the review](../review-of-raft.md)). It then refused reads even after the wrong values had been overwritten and had left the history.
+A disputed range kept a learner for good, in one of twenty storms that plant differences ([the review](../reviews/review-of-raft.md)). It then refused reads even after the wrong values had been overwritten and had left the history.
 Reading on from there found a second way. A disputed range that had outgrown `snapshot.max-staged-bytes` was not repaired when a node died, and logged 500 useless splits a second. No answer was wrong.
 
 ## The causes

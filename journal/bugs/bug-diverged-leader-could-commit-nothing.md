@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In storms that plant a difference in one replica ([the review](../review-of-raft.md)), a range stayed down with all three nodes up. Its leader was named as diverged, and a voter needed a snapshot.
+In storms that plant a difference in one replica ([the review](../reviews/review-of-raft.md)), a range stayed down with all three nodes up. Its leader was named as diverged, and a voter needed a snapshot.
 Nothing could commit without that voter: in one run the range was joint, and in the test the third has rebooted. No answer was wrong.
 
 ## The cause

@@ -2,7 +2,7 @@
 
 No fix is possible that does not turn a delay into an outage.
 
-**Found by** a reading of [what the journal had admitted](../slow-machines.md).
+**Found by** a reading of [what the journal had admitted](../decisions/slow-machines.md).
 
 **How it shows.** Leaders leave a node that is slow but answers. An etcd client goes on sending it its share of the calls.
 

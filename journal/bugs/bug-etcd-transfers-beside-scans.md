@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Found by** [the check of the promises on 306 servers](../crowded-ranges.md). It is the known issue `etcd-transfers-beside-scans`.
+**Found by** [the check of the promises on 306 servers](../decisions/crowded-ranges.md). It is the known issue `etcd-transfers-beside-scans`.
 
 **How it shows.** Three nodes have the callers of 300, and links of 6 ms, while ranges split and merge. Of 1,058 etcd transfers among 24 balances, 82 were made, 969 failed their compares, and 7 got no answer.
 It takes the crowd and the slow links. With the usual callers, a storm of splits and pauses made 196 of 254.

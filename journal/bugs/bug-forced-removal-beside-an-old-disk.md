@@ -12,4 +12,4 @@ The wait names `seam init --force` on the old node, which [gives the writes up](
 
 **What it cost.** A second command in that case. A range that still lists a gone voter also needs it after a restore, even if its third voter happens to have every write. Replicas report a new field.
 
-**What is left** [cannot be decided](../undecidable-disks.md#x5-a-forced-removal-beside-a-rebooted-disk).
+**What is left** [cannot be decided](../decisions/undecidable-disks.md#x5-a-forced-removal-beside-a-rebooted-disk).

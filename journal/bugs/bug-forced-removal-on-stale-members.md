@@ -1,6 +1,6 @@
 # A forced removal went by members that the log had changed
 
-**Who found it.** It was [known from reading](../operator-commands.md#what-is-left). It was shown on the answers alone, and not on real processes.
+**Who found it.** It was [known from reading](../decisions/operator-commands.md#what-is-left). It was shown on the answers alone, and not on real processes.
 
 **How it showed.** A range on A, B and C has logged the change that puts its learner D in C's place. A and D are down. B and C answer with the members that they have applied, so A may be declared gone. The logged change then needs A or D.
 

@@ -1,6 +1,6 @@
 # A caller forges a Resolve of its own transaction
 
-[The design](../transactions.md#what-is-not-done) admitted that a caller could forge a Resolve, and apply half of its own transaction (P29). That reproduces: Prepare two keys in two ranges,
+[The design](../decisions/transactions.md#what-is-not-done) admitted that a caller could forge a Resolve, and apply half of its own transaction (P29). That reproduces: Prepare two keys in two ranges,
 and resolve one as committed and the other as aborted.
 
 ## What is now refused

@@ -28,7 +28,7 @@ A survey now always asks the voters too, and their answers count only if they kn
 ## Tests
 
 The script is `bug_forgotten_range_revived`, and the mutants are `survey-hollow` and `survey-voters`. Seed 5212 passes at d4d48e6c with this change alone. On later code it tells another story.
-One older test [had to say that its voters have data](../changed-fault-tests.md#votes-that-named-no-commit-index).
+One older test [had to say that its voters have data](../reviews/changed-fault-tests.md#votes-that-named-no-commit-index).
 
 ## What it cost
 

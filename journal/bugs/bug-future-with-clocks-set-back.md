@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In [a replay](../promise-checks.md) with seed 110500503, every wall clock was a year behind and every node had just been paused. A read at the timestamp of an
+In [a replay](../runs/promise-checks.md) with seed 110500503, every wall clock was a year behind and every node had just been paused. A read at the timestamp of an
 acknowledged write was refused with `ErrFuture`, which is not retried (P10, P18). No data was wrong.
 
 ## The cause

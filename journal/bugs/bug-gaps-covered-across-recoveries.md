@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A replay with nine recoveries in 90 s (seed 319788491), once it [held each unknown outcome to what the recoveries had shown](../changed-fault-tests.md#the-replays-recoveries).
+A replay with nine recoveries in 90 s (seed 319788491), once it [held each unknown outcome to what the recoveries had shown](../reviews/changed-fault-tests.md#the-replays-recoveries).
 Ten transactions had been acknowledged, and had committed before the time that the next recovery showed for any of their keys. Their repeats were told that a recovery may have undone them (P34, P49).
 No answer was wrong.
 
@@ -23,7 +23,7 @@ A range keeps as many gaps as fit in 16 KiB, which is about 250 with short keys,
 
 A range saves its gaps with every entry, so one that was merged from hundreds of rebuilt ones writes up to 16 KiB each time. No other range pays. A merge and a rebuild order the gaps differently, so this changes what they do when applied.
 
-A range that has more than fit still doubts transactions that it need not, as [the guide](../design-details.md#when-something-fails) says. Any bound has that price, since a gap is never forgotten.
+A range that has more than fit still doubts transactions that it need not, as [the guide](../decisions/design-details.md#when-something-fails) says. Any bound has that price, since a gap is never forgotten.
 That is no wrong answer, and no lasting refusal: a gap doubts only attempts and dates from before its recovery, so a covered one refuses nothing that began after the latest. It takes a lost majority, and then some 250 rebuilt ranges in one.
 
 ## Changed tests

@@ -4,7 +4,7 @@
 
 **The cause.** memberlist's decryption trusts what it has decrypted. It runs in the library's own goroutines, where no panic can be caught.
 
-**The fix.** memberlist is given no key, so that code never runs. Its encryption had become redundant. With certificates all gossip goes by TLS, between stores that the gate has admitted. With `--insecure` a UDP packet has [a seal](../strangers.md#packets) of Seam's own.
+**The fix.** memberlist is given no key, so that code never runs. Its encryption had become redundant. With certificates all gossip goes by TLS, between stores that the gate has admitted. With `--insecure` a UDP packet has [a seal](../decisions/strangers.md#packets) of Seam's own.
 The rest of its parser was read for unchecked lengths, and none was found. Fifteen megabytes of nested lists were refused too.
 
 **The test** is `TestMalformedGossipFromAMemberStopsNoNode`, which panicked before.

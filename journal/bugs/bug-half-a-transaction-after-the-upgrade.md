@@ -5,7 +5,7 @@ It was in no release.
 **How it showed.** Five nodes of 9dd52c34 made 60 transfers while one was down. Two others were then lost, and `seam range recover` rebuilt their ranges.
 Two transfers kept their debit and their record, and lost their credit. The old program answered their repeats with "outcome unknown". After the upgrade they exited with 0.
 
-**The cause.** At every repeat, the old coordinator asked each of the transaction's ranges whether a recovery may have taken its part. [The conversion](../old-folders.md) drops what the ranges knew of that, and kept the records.
+**The cause.** At every repeat, the old coordinator asked each of the transaction's ranges whether a recovery may have taken its part. [The conversion](../decisions/old-folders.md) drops what the ranges knew of that, and kept the records.
 
 **The options.**
 

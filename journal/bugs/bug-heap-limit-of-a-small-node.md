@@ -1,6 +1,6 @@
 # A node with little memory spent most of its processor on garbage
 
-This is the cause of N9 in [the check of the promises](../promise-checks.md), and probably of the later failures of `copies`. It cost time and no data.
+This is the cause of N9 in [the check of the promises](../runs/promise-checks.md), and probably of the later failures of `copies`. It cost time and no data.
 
 ## How it showed
 

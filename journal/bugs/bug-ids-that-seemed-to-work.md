@@ -1,6 +1,6 @@
 # Request IDs that only seemed to work
 
-[A review](../review-of-request-ids.md) found these on real processes.
+[A review](../reviews/review-of-request-ids.md) found these on real processes.
 
 | What happened | The fix | The test |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A flood of large puts or gets took a node past `node.memory`
 
-**Found by** [the eighteenth check of the promises](../promise-checks.md#the-eighteenth-check), in which `overload-large` took a node of 512 MiB to 564, on a machine far short of CPU.
+**Found by** [the eighteenth check of the promises](../runs/promise-checks.md#the-eighteenth-check), in which `overload-large` took a node of 512 MiB to 564, on a machine far short of CPU.
 
 **How it showed.** With `GOMAXPROCS=32` on four cores, beside 4, 8 and 12 busy loops, that seed failed three runs of three.
 

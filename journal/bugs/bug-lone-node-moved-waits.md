@@ -8,6 +8,6 @@ Its name is `lone-node-moved-waits`. It costs a salvage, and no data.
 
 **How it shows.** The node is stopped, its folder is copied to another disk, and the machine reboots. On the copy, the node answers nothing.
 
-**The cause.** Nothing shows that the original has taken no write since the copy was made, and there is no peer to ask. So [no fix is possible](../outages.md#no-fix-is-possible).
+**The cause.** Nothing shows that the original has taken no write since the copy was made, and there is no peer to ask. So [no fix is possible](../reviews/outages.md#no-fix-is-possible).
 
 **The test** is `TestLoneNodeServesFromAnotherDisk`, which is expected to fail.

@@ -12,7 +12,7 @@ Work grows before that, since some checks compare each note with every other whi
 
 By arithmetic, all the stores' records together outgrow a message of news at some 450,000 reboots.
 
-**The cause.** [No note can be dropped](../undecidable-disks.md#a-stores-line-cannot-be-shortened), and that much is by design. That all of them go into one message of a fixed size is not.
+**The cause.** [No note can be dropped](../decisions/undecidable-disks.md#a-stores-line-cannot-be-shortened), and that much is by design. That all of them go into one message of a fixed size is not.
 
 **The fix** is in `membership/abridge.go`. From cluster version 3 on, a hello leaves out a line of over 1,000 incarnations. A peer that lacks it fetches it with the endings, and then judges the process by the whole line, as before.
 A larger hello would have let any caller take more memory. The checks that compared each note with every other now index them. The rule is unchanged, and so is its model.

@@ -4,7 +4,7 @@ This bug is open.
 
 Most of it is fixed. Its limits, below, are the known issue `memory-outside-the-plan`.
 
-**Found by** a reading of [what the journal had admitted](../resilience.md#what-falls-short).
+**Found by** a reading of [what the journal had admitted](../runs/resilience.md#what-falls-short).
 
 **How it showed.** 256 callers repeated span deletes with bounds of 4 kB, in 32 ranges of 40 keys. In 45 s a node of 512 MiB came to 978, and with the fix to 290. Five seconds are too few to show it.
 The scans' part was shown only on a stepped store.

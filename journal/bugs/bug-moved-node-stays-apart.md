@@ -4,7 +4,7 @@ This is fixed. It cost time and no data.
 
 ## How it showed
 
-In [the check after the last fixes](../promise-checks.md) (N12), five nodes were started at new addresses, with all five in `--join`. One saw the others as silent, and they it, for 49 s and again after a restart. No log said why.
+In [the check after the last fixes](../runs/promise-checks.md) (N12), five nodes were started at new addresses, with all five in `--join`. One saw the others as silent, and they it, for 49 s and again after a restart. No log said why.
 
 ## The cause
 

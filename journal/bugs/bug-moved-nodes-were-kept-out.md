@@ -10,4 +10,4 @@
 
 **The test.** `TestStoreThatHasMovedIsNotKeptOutByTheFailureDetector`.
 
-**The cost.** A copy now also gets in at a node whose own link to the original is cut for 4 s, if the copy cannot reach the original either. The original then [stays](../giving-up-a-store.md) until its ranges can spare it.
+**The cost.** A copy now also gets in at a node whose own link to the original is cut for 4 s, if the copy cannot reach the original either. The original then [stays](../decisions/giving-up-a-store.md) until its ranges can spare it.

@@ -2,7 +2,7 @@
 
 This bug is open.
 
-Its name is `neighbor-waits-for-lost-range`. It is the known cost of [keeping a replica's keys until another has them](../no-remnants.md), and it costs availability.
+Its name is `neighbor-waits-for-lost-range`. It is the known cost of [keeping a replica's keys until another has them](../decisions/no-remnants.md), and it costs availability.
 
 **How it shows.** C misses a split, and the left half then moves from B to D. A and B die. The left half has C and D, a majority, but serves nothing until A or B is back, against D21.
 

@@ -26,4 +26,4 @@ A node greets its seeds and its missing peers as it starts, and all the time aft
 
 **The attack.** A tester who did not write the fix got no stale read in four runs on real processes, and confirmed the cost. A healthy cluster with two dead nodes that it had not removed refused everything after it met a recovered backup of one, even once that had stopped. `seam node remove --force` on the dead nodes ended that.
 
-**Since then** [recovery in place has been deleted](../lost-majority.md), and `originals-beside-a-restore` with it.
+**Since then** [recovery in place has been deleted](../decisions/lost-majority.md), and `originals-beside-a-restore` with it.

@@ -17,7 +17,7 @@ So they were two forgetful voters.
 **Why no disk that has forgotten can count by this.** Nothing changes in how words are counted or disks are judged. The leader only makes a proposal later, or never.
 
 - No rule asks that a record be proposed at any time. A leader that is slow, or has not yet heard the store's heartbeat, leaves the same log. So every history that can happen now could happen before.
-  In [the model](../recovery-model.md) a record is a move that a leader may always put off, so its searches cover this, and it needed no change.
+  In [the model](../decisions/recovery-model.md) a record is a move that a leader may always put off, so its searches cover this, and it needed no change.
 - A disk counts in full only once its record is applied, so one that is never recorded never does. It counts in a wide quorum only as `credible` allows, which reads no record of that disk's own incarnation.
 - A logged record matters to later disks because it may have committed. One that was never logged has not. If another leader logs it, that leader and its followers judge by it as before.
 - What showed the copy to be old is in membership's record of the store, and stays there. A second old disk is still judged against the applied incarnation.

@@ -175,7 +175,7 @@ The same holds for a store that opens without any. The cost is that a full disk 
 - **With no byte free, as in the expected failure, no fix is possible.** Every table has live keys, so none can go until they are written elsewhere and the manifest says so, and either write needs a block. Taking the deletes would not help, since they need room in the log.
 - **With a little free,** but less than a table of each sublevel, the sweep and the cuts above were built and failed. Punching out the dead parts of files was not tried, since a mistake there destroys data.
 
-[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open.
+[A second reader](../reviews/changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open.
 
 ## An attempt with the logs' room
 

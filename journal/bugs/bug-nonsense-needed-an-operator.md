@@ -2,11 +2,11 @@
 
 These were `halted-replica-stays` and `senseless-data-exits`.
 
-**Who found it.** Both were admitted limits of [halting](../halting.md).
+**Who found it.** Both were admitted limits of [halting](../decisions/halting.md).
 
 **How it showed.** A replica that had halted left its range with two voters for good. A node whose store had a record that made no sense exited at each start, so not even a salvage could ask it.
 
-**The cause.** A bug could leave the same on every node, and three stores must not be given up at once. So none ever was. That reason was older than [the gate](../giving-up-a-store.md), which shows whether the others are well.
+**The cause.** A bug could leave the same on every node, and three stores must not be given up at once. So none ever was. That reason was older than [the gate](../decisions/giving-up-a-store.md), which shows whether the others are well.
 
 **The fix.** Both go through that gate, as damage does.
 

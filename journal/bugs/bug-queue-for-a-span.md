@@ -1,6 +1,6 @@
 # A queue of transactions with spans kept transfers out
 
-**Who found it.** It was traced in the runs of [crowded ranges](../crowded-ranges.md).
+**Who found it.** It was traced in the runs of [crowded ranges](../decisions/crowded-ranges.md).
 
 **How it showed.** With about 60 such transactions a second, over links of 6 ms, a third of the transfers on the same keys ran out of their 2 s.
 

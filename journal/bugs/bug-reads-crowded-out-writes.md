@@ -1,6 +1,6 @@
 # At three times the peak, reads crowded out writes
 
-**Who found it.** [The seventeenth check of the promises](../promise-checks.md#the-seventeenth-check).
+**Who found it.** [The seventeenth check of the promises](../runs/promise-checks.md#the-seventeenth-check).
 
 **How it showed.** `overload` served 105% of the peak, but only 55% of its writes.
 

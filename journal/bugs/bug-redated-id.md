@@ -70,7 +70,7 @@ IDs that 9dd52c34 had already dropped are gone. One that was dated anew paid aga
 
 ## Gaps, proofs, eras and traces
 
-These kept a repeat from paying twice after [a recovery in place](../lost-majority.md), and went with it, as did the Await that confirmed a Resolve. One number, `State.Doubt`, does their work.
+These kept a repeat from paying twice after [a recovery in place](../decisions/lost-majority.md), and went with it, as did the Await that confirmed a Resolve. One number, `State.Doubt`, does their work.
 A transfer with an undated ID now stores one record, and not three. Its repeat takes one round of Awaits, and not two.
 
 ## The tests

@@ -1,6 +1,6 @@
 # A removed voter's old disk helped to elect an old log
 
-**How it showed.** When [remnants went](../no-remnants.md), `TestTwoRestoredVotersDoNotStandInForTheLastCopy` failed with two descriptors of one generation. It was edited to drop the restored disks' votes,
+**How it showed.** When [remnants went](../decisions/no-remnants.md), `TestTwoRestoredVotersDoNotStandInForTheLastCopy` failed with two descriptors of one generation. It was edited to drop the restored disks' votes,
 since two restored disks are a known limit. A second reader ran the same story at 9dd52c34, where it does not fork.
 
 **Cause.** C is away while a range splits, and moves from B to D. A and B are then put back to before that. Both hear the newer descriptor from D.

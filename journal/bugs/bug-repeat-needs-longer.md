@@ -1,6 +1,6 @@
 # Repeats go unanswered while the cluster stays slow
 
-This is N25 of [the ninth check](../promise-checks.md#the-ninth-check), and U13. It was the known issue `repeat-needs-longer`, until [batches](../batched-transactions.md) made a repeat one commit. It cost time, and no answer was wrong.
+This is N25 of [the ninth check](../runs/promise-checks.md#the-ninth-check), and U13. It was the known issue `repeat-needs-longer`, until [batches](../decisions/batched-transactions.md) made a repeat one commit. It cost time, and no answer was wrong.
 
 ## How it showed
 

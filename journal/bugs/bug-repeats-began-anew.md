@@ -1,6 +1,6 @@
 # With slow syncs, a transaction's repeats each began anew
 
-This is N11 of [the check of the promises](../promise-checks.md). It cost time and no data.
+This is N11 of [the check of the promises](../runs/promise-checks.md). It cost time and no data.
 
 ## How it showed
 

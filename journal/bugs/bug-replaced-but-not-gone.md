@@ -4,7 +4,7 @@ This is fixed. It cost time and no data.
 
 ## How it showed
 
-In two runs of [the check after the last fixes](../promise-checks.md), ranges stayed unavailable with every node up. In each a store had been damaged and its node restarted, and later another store was removed by force and a machine rebooted.
+In two runs of [the check after the last fixes](../runs/promise-checks.md), ranges stayed unavailable with every node up. In each a store had been damaged and its node restarted, and later another store was removed by force and a machine rebooted.
 
 ## The cause
 

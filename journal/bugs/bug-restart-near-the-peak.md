@@ -4,7 +4,7 @@ This bug is open.
 
 Two causes are fixed. What is left is the known issue `restart-near-the-peak`.
 
-**Who found it.** [The run with 60 million accounts](../final-figures.md#sixty-million-accounts) at 550,000 ops/s, in which 0.019% of the requests failed.
+**Who found it.** [The run with 60 million accounts](../runs/final-figures.md#sixty-million-accounts) at 550,000 ops/s, in which 0.019% of the requests failed.
 
 **How it showed** in a model with three nodes of one core and 900 MiB, and 4 million accounts in about 1,300 ranges. A closed loop made 146,000 ops/s on a new ledger.
 The machine and its disk were busy, and each row is one run. The first two went on with an earlier run's folders.

@@ -4,7 +4,7 @@ This is a part of [F37](f37-slow-disks.md) that its fixes did not close. It cost
 
 ## How it showed
 
-In [the eighth check](../promise-checks.md#the-eighth-check), three nodes had syncs of a second, ten ranges that neither split nor merged, and twelve writers. Puts and transactions were answered.
+In [the eighth check](../runs/promise-checks.md#the-eighth-check), three nodes had syncs of a second, ten ranges that neither split nor merged, and twelve writers. Puts and transactions were answered.
 No current count of the ten ranges was, in 30 s or in 120 s (P35, P40).
 
 ## The cause

@@ -4,7 +4,7 @@
 
 **How it showed.** Two stores had each lost the same value from a table, and the third had other damage. The third was set aside. Nothing could refill it, and a salvage lost three keys that only `store.aside` had.
 
-**The cause.** [The gate](../giving-up-a-store.md) asked only for a majority of voters that are up to date. A damaged store votes, whatever it can read.
+**The cause.** [The gate](../decisions/giving-up-a-store.md) asked only for a majority of voters that are up to date. A damaged store votes, whatever it can read.
 
 **The fix.** If all of a range's other voters that are up to date say that they drain, as a damaged one does, one of them must also read the whole range. Otherwise the store stays, and serves or is salvaged.
 To wait for a voter that is not damaged would have been simpler, but three stores with a mended page each would then never be replaced.

@@ -6,7 +6,7 @@
 
 **The cause.** A probe that failed counted as "this is another place".
 
-**The fix.** [A manifest names its author](bug-new-job-accepted-a-copy.md), so the verdict needs no probe. For a manifest of ef3e152a, [the record of any job](../copies-and-their-backups.md#manifests-that-name-no-author) will do.
+**The fix.** [A manifest names its author](bug-new-job-accepted-a-copy.md), so the verdict needs no probe. For a manifest of ef3e152a, [the record of any job](../decisions/copies-and-their-backups.md#manifests-that-name-no-author) will do.
 
 **The test.** `TestSlowPlaceUnderAnotherNameIsNotForked`.
 

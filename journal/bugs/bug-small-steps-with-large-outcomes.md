@@ -6,7 +6,7 @@ Since [a named transaction keeps what it read](f05-repeat-that-read.md), an outc
 | way | how it showed | the fix |
 | --- | --- | --- |
 | One attempt held many request IDs, and its Resolve wrote the whole outcome into the record of each. | 100 IDs and 64 KiB stored 6.5 MB. A range takes 16,384 holds, so one entry could ask every replica for 32 GiB, and again at each start. | No coordinator has two IDs. Such a Commit is barred, and such a Resolve counts as an abort (R26). |
-| A copy of a Commit, or an Inquire, decoded the outcome again, and that counted as no work. | An entry takes thousands, and the leader kept every answer. | It counts towards [where an entry is cut](../hostile-writes.md). |
+| A copy of a Commit, or an Inquire, decoded the outcome again, and that counted as no work. | An entry takes thousands, and the leader kept every answer. | It counts towards [where an entry is cut](../decisions/hostile-writes.md). |
 | [Each step that reads a span has its own entry](f43-conditions-on-emptied-spans.md), so none was ever cut short and admitted again. | 200 Commits of 60 bytes left 200 MiB of decisions, where there was room for 8. Honest callers could do that too. Room on the disk, and for request IDs, was passed over in the same way. | A leader has at most 8 such steps in the log. The rest wait, and are admitted again. |
 | Unknown fields within a vote's sightings were taken, and had no weight. | A decision had 4.3 MB. The leaders send Resolves through a client, which takes 4 MiB, so it could stay for ever. Two would use up a small node's room for that range's transactions. | No part of a step may have unknown fields. A Resolve's sightings are now bounded like a Commit's. |
 

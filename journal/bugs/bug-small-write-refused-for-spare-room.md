@@ -1,6 +1,6 @@
 # A small write was refused for room that its connection had been spared
 
-This is N44 of [the check of the promises](../promise-checks.md). It cost a retry, and no data (P45).
+This is N44 of [the check of the promises](../runs/promise-checks.md). It cost a retry, and no data (P45).
 
 **How it showed.** In `intruder`, during "transactions that read the past", other callers' puts of 20 bytes got `ResourceExhausted`.
 

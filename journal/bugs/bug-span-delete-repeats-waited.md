@@ -1,6 +1,6 @@
 # A span delete went unanswered, and the judge called right answers wrong
 
-This is N17 of [the check of the promises](../promise-checks.md). It cost time and no data.
+This is N17 of [the check of the promises](../runs/promise-checks.md). It cost time and no data.
 
 ## How it showed
 
@@ -50,4 +50,4 @@ A piece that has not been applied yet waits as any write does, and each call's w
 ## A second reader
 
 This was by reading. The look that lets a piece past a hold and the look that answers it use the same key, ID and threshold, so such a piece never deletes anything. It does raise the range's closed timestamp, as any write to a free key does.
-A new piece that is blocked in the log is marked as waiting, so it does not go there again while its keys are held. A disputed range takes no named write. [The judge is as strict](../changed-fault-tests.md#the-last-changes).
+A new piece that is blocked in the log is marked as waiting, so it does not go there again while its keys are held. A disputed range takes no named write. [The judge is as strict](../reviews/changed-fault-tests.md#the-last-changes).

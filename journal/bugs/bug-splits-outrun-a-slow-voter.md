@@ -1,6 +1,6 @@
 # A slow voter fell behind a range that kept splitting
 
-**Found by** [the review of Raft](../review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting). Its name is `splits-outrun-a-slow-voter`.
+**Found by** [the review of Raft](../reviews/review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting). Its name is `splits-outrun-a-slow-voter`.
 
 **How it showed.** A voter that had been away installed a snapshot a second, while a busy range split four times a second. After 100 splits it lacked 77 ranges, which were a replica short until the splits slowed down.
 

@@ -1,6 +1,6 @@
 # A current scan could starve for good on three nodes
 
-**Who found it.** The short `wide` storm, once, on crowded cores. The storm was then [weakened](../changed-fault-tests.md#the-short-wide), and is now strict again.
+**Who found it.** The short `wide` storm, once, on crowded cores. The storm was then [weakened](../reviews/changed-fault-tests.md#the-short-wide), and is now strict again.
 
 **How it showed.** With no fault, a count of about 40 busy ranges got no answer in 20 s. To repeat it, the nodes and the load shared one core with busy loops.
 

@@ -29,4 +29,4 @@ It must also refuse recent reads after a second. It cannot tell a dead majority 
 
 **The tests** are `TestLoneSurvivorReadsUpToTheLastWriteAfterARestart`, on real processes, and `TestRestartCommitsJustWhatThisIncarnationHadApplied`.
 
-[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.
+[A second reader](../reviews/changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.

@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Found by** [the second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) of [an earlier showing](bug-survivor-behind.md). Its name is `survivor-refuses-recent-reads`.
+**Found by** [the second reader](../reviews/changed-fault-tests.md#the-showings-that-no-fix-is-possible) of [an earlier showing](bug-survivor-behind.md). Its name is `survivor-refuses-recent-reads`.
 
 **How it shows.** A second after a range loses its majority, its other replicas refuse recent reads, though R4 allows an answer that is a minute old. After that minute they must refuse anyway.
 

@@ -37,7 +37,7 @@ What ef3e152a writes after a node is taken back to it has long names. The log's 
 
 ## A swap before the upgrade
 
-[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) pointed out that a node with peers could compare its replicas before it serves. It now does.
+[A second reader](../reviews/changed-fault-tests.md#the-showings-that-no-fix-is-possible) pointed out that a node with peers could compare its replicas before it serves. It now does.
 
 A store that an earlier release was the last to run writes the file `UNCOMPARED`. Each of its replicas then votes, but answers no read and takes no write until another voter has given the same digest of its values at a recent time.
 That is a plain read, so the peer may still run ef3e152a. If none agrees, the range is asked for a verdict, and the wrong replica is rebuilt. Locks may be released meanwhile, or no recent time could be read.

@@ -22,7 +22,7 @@ It used to skip if the load before the burst was not carried, and `TestLostHomeH
 ## The scenario `elastic`, under the race detector
 
 For 30 s it could not count the whole keyspace through the etcd API, while ranges split and merged about 15 times a second. Other requests were served, and no answer was wrong. The error does not name the call, so that it
-was the count is an inference. It failed so in one run of CI, and again at a load of 137. It had been [seen before](../black-box-check.md), but [a stalled scan is now kept away for longer](f59-shares-by-certificate.md), which may have made it likelier.
+was the count is an inference. It failed so in one run of CI, and again at a load of 137. It had been [seen before](../decisions/black-box-check.md), but [a stalled scan is now kept away for longer](f59-shares-by-certificate.md), which may have made it likelier.
 A trace has since shown [two causes](bug-wide-scans-after-a-stall.md), and both are fixed. The test is unchanged. Under the race detector the storms run alone.
 
 ## `TestClusterGetsOverTheBacklogOfAnOutage`

@@ -9,7 +9,7 @@
 **The fix.** If a range has never had a third member, and neither disk is proved current, its voters survey the stores as a sole voter does, and wait until every `--join` address has led to one.
 The later node then shows both disks to be old. Unlike a sole voter they go on in copied folders, so that a cluster of two can be moved. A range that has lost its third member is not held to this, since the address of a lost node may stay in `--join` for ever.
 
-**What cannot be fixed.** With no later node in `--join`, the images are [the same as a power cut](../undecidable-disks.md#x1-two-restored-disks).
+**What cannot be fixed.** With no later node in `--join`, the images are [the same as a power cut](../decisions/undecidable-disks.md#x1-two-restored-disks).
 
 **The tests.** `TestImagesOfTheFirstTwoNodesWaitForTheLaterOnes` and `TestTwoNodesServeAfterAPowerCut`.
 

@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Who found it.** It was [admitted](../lost-majority.md) when the verdict on old copies was designed. Its name is `two-restores-in-power-cuts`.
+**Who found it.** It was [admitted](../decisions/lost-majority.md) when the verdict on old copies was designed. Its name is `two-restores-in-power-cuts`.
 
 **How it showed.** One old disk was put back during a power cut, and another during a later one. Nothing was lost, since the other voters made up for each. Once a fourth node showed both to be old, every node refused requests until a salvage.
 

@@ -55,7 +55,7 @@ file that opening reads, and now takes the key where it took the options.
 
 The independent test of damaged disks found that both stores were set aside at once, and that the salvage then took the third replica, however far behind. Nearly every byte of the two was sound.
 
-Such a store now waits at [the gate](../giving-up-a-store.md#a-store-that-cannot-open), and a salvage reads its *remains*:
+Such a store now waits at [the gate](../decisions/giving-up-a-store.md#a-store-that-cannot-open), and a salvage reads its *remains*:
 
 - **The log** gives every sound frame. The frames on either side of a bad one are replayed apart, since it may have replaced entries. So two logs that are damaged at different entries make up for each other.
 - **The engine** is opened only to read, with each of its logs cut before the first bad record, and each lost table as one hole. If the receipts show a gap, the packs are left out, which leaves the state of the last flush.
@@ -135,4 +135,4 @@ which `TestAnySyncOfTheFolderOrAManifestMayFail` now demands.
 - `TestAnySyncOfTheFolderOrAManifestMayFail` counted copies as manifests, so it no longer showed that one was replaced.
 - Random harm to a table, in the simulator and in the fault `damage`, fell on the parity whenever it aimed at the end, where the index had been. It is now moved to the bytes before the parity. With that, 200 seeds with a bad disk passed.
 
-[A second reader](../changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.
+[A second reader](../reviews/changed-fault-tests.md#the-showings-that-no-fix-is-possible) found that less is impossible than this says. That part is open, and no fix for it has been built.

@@ -64,7 +64,7 @@ That of the dropped hold sets the gap as a recovery now does, and a script check
 
 **The replay** required every named transaction to be answered, which a recovery now prevents for some. If its faults include `recover`, those transactions also put a receipt. One whose error blames a recovery, and which began before
 the latest one ended, is judged by that receipt, and must still be whole or absent. Any other still fails `replay-undecided`. A replay of 60 s passed, and left 11 to their receipts.
-That excuse has [since been narrowed](../changed-fault-tests.md#the-replays-recoveries) to the spans and times that a recovery shows.
+That excuse has [since been narrowed](../reviews/changed-fault-tests.md#the-replays-recoveries) to the spans and times that a recovery shows.
 
 ## A second reader
 

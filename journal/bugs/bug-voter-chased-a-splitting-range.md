@@ -25,4 +25,4 @@ Such a split comes later. Nothing that is stored or sent has changed. A snapshot
 ## A second reader
 
 It holds with a write every 3, 8 and 30 ms, with keys that fall as well as rise, and with a restored disk: the voter had the busy range at each of 180 looks. The wait is bounded for each snapshot, and a split by hand does not wait.
-By reading, a voter whose round trip is longer than the time between splits is not known to need a snapshot until too late. [A later review](../review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting) measured that: it trails by about the time of one snapshot. No test was changed.
+By reading, a voter whose round trip is longer than the time between splits is not known to need a snapshot until too late. [A later review](../reviews/review-of-raft.md#a-slow-voter-and-a-range-that-keeps-splitting) measured that: it trails by about the time of one snapshot. No test was changed.

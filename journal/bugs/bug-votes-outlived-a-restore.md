@@ -10,7 +10,7 @@ Reading found two more of the kind. If the backup had the hold and not the Commi
 
 **The fix.** A store need not know whether it was restored, since every restore begins an incarnation, whose ID is random. A coordinator that had heard of that ID before it asked for a vote has a vote from after the restore.
 So each step that passes on votes or a decision names the incarnation that was known beforehand, and a store in any other does not act on it. No clock is involved.
-[transactions.md](../design-details.md#when-something-fails) says what each step does then.
+[transactions.md](../decisions/design-details.md#when-something-fails) says what each step does then.
 
 A Commit cannot simply be refused, since an earlier copy may have applied, and only nodes may send an Inquire. So the leader logs an Inquire in its place, which answers a replay as the Commit would if the home may have forgotten.
 
@@ -34,4 +34,4 @@ The tester's two scripts then passed three runs of three each, and their three c
 A tester then found that [a Close outlived a restore too](bug-close-outlived-a-restore.md), and that [the home could refuse the question](bug-question-admitted-as-a-commit.md).
 
 **What it does not cover.** The proof is that the store which takes the step was not restored. If only other stores were, and those were a range's majority, that range loses a vote as it loses any acknowledged write.
-The home is then just as it would be after their power cut, which is [X1](../undecidable-disks.md#x1-two-restored-disks). An answer that is complete before the outage is of a write that the backup lacks, like any other.
+The home is then just as it would be after their power cut, which is [X1](../decisions/undecidable-disks.md#x1-two-restored-disks). An answer that is complete before the outage is of a write that the backup lacks, like any other.

@@ -1,6 +1,6 @@
 # Span deletes and scans waited longer for locks than they had for holds
 
-**Found by** putting back [the limits that the scripts had](../changed-fault-tests.md#the-tests-of-locks-are-strict-again) before locks.
+**Found by** putting back [the limits that the scripts had](../reviews/changed-fault-tests.md#the-tests-of-locks-are-strict-again) before locks.
 
 **How it showed.** A transaction overtook a span delete that had waited for 5 ms. A current scan waited for a Commit that was held up on its way, until the locks were overdue after six seconds.
 

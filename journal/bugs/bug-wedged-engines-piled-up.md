@@ -1,6 +1,6 @@
 # Wedged engines kept their memory, and could pile up
 
-**How it showed.** It had been admitted (A14), and was followed up by reading. Pebble repeats for ever the flush of an ingest that must cut a table which cannot be read. Such an engine is [left behind](../damaged-disks.md#not-hanging).
+**How it showed.** It had been admitted (A14), and was followed up by reading. Pebble repeats for ever the flush of an ingest that must cut a table which cannot be read. Such an engine is [left behind](../decisions/damaged-disks.md#not-hanging).
 
 - One that wedged while it ran kept its caches, a third of the node's memory, beside those of its successor.
 - One that wedged as it opened was never closed, even once the disk worked again.

@@ -1,7 +1,7 @@
 # The defence against hostile fences starved honest scans
 
 **How it showed.** In the full scenario `wide`, as few as 2 of 65 current counts over about a hundred ranges succeeded, and the rest ran out of time (P35). This was the known issue `wide-counts`, and N4 of
-[the checks of the promises](../promise-checks.md). It cost time and no data.
+[the checks of the promises](../runs/promise-checks.md). It cost time and no data.
 
 **The cause** was found by tracing every look, fence and seal, and every time that a range let its writers go. It came with the fix of [F59](f59-shares-by-certificate.md).
 
@@ -26,7 +26,7 @@ These are runs of `wide` for 40 s with fewer nodes. The clusters of a row ran at
 | the same | 802316252 | 78 of 103 | 79 of 92 |
 
 With nine nodes alone on those cores, the whole two minutes of seed 278504798 then passed every check, with 131 and 112 counts where it demands 50 of each. Six cores cannot carry 27 nodes, so the full size was not played with this fix when it was made.
-[The seventh check](../promise-checks.md#the-seventh-check) played it three times, on 26 shared cores. Seed 278504798, which had had 2 to 7 counts through each API, **failed** with 36 and 35 beside five other clusters, at a load average of up to 286.
+[The seventh check](../runs/promise-checks.md#the-seventh-check) played it three times, on 26 shared cores. Seed 278504798, which had had 2 to 7 counts through each API, **failed** with 36 and 35 beside five other clusters, at a load average of up to 286.
 Without those it passed with 73 and 71, and a new seed passed with 71 and 57.
 
 | also tried | result |

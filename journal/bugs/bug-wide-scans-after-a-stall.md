@@ -14,7 +14,7 @@
 **The cost.** A transfer that a caller asks for can take half a second longer. A reader that never stops fencing takes a quarter of a range's time, where it took a fifth.
 A first form did not bar the rest, and ten transfers beside such a reader then took 5.5 to 12 s, where they had taken 4.6.
 
-**What is left.** `elastic` passed under the race detector on two cores that a compiler shared. The full `wide` [still failed](../promise-checks.md), since [the bars that were left](bug-wide-counts.md) were enough for that.
+**What is left.** `elastic` passed under the race detector on two cores that a compiler shared. The full `wide` [still failed](../runs/promise-checks.md), since [the bars that were left](bug-wide-counts.md) were enough for that.
 A scan that a fault has stalled still keeps the writers of its other ranges waiting for up to a second.
 
 ## A second reader

@@ -21,7 +21,7 @@ A fix must show that the copies have ended, and their silence does not show that
 - The peer's own side knew the copy to be old, so took nothing from it on trust.
 - The store's holder has more of the incarnation that they share, and has the address at which the peer knew the copy.
 
-The peer is then admitted, as it would have been had only its process restarted. It still counts as rebooted. [The model](../recovery-model.md) admits every process, so its searches cover this.
+The peer is then admitted, as it would have been had only its process restarted. It still counts as rebooted. [The model](../decisions/recovery-model.md) admits every process, so its searches cover this.
 
 **The cost.** Endings carry addresses. Those of an earlier build have none, and are judged as before.
 

@@ -11,7 +11,7 @@ With no fifth store at hand, the range stays at three. The entry has a new field
 
 Three things had assumed one voter at a time.
 
-- **The rule for returning disks** (R19 and R20) is unchanged. [Its model](../recovery-model.md) has four new searches and two new storms, in which pairs join and leave.
+- **The rule for returning disks** (R19 and R20) is unchanged. [Its model](../decisions/recovery-model.md) has four new searches and two new storms, in which pairs join and leave.
   They hold in 57 million states. One first met the known wait of three voters, one gone and one returned, in the half that was going out. The model now allows that wait there too.
 - **The comparison of replicas** (R22) comes after both snapshots, and before the change. A verdict now taints both learners, and either of two voters that leave can be noted as unheard.
 - **A forced removal** already looks at every learner, and at the descriptor that a logged change would leave.

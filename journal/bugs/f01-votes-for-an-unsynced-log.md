@@ -18,7 +18,7 @@ There were two, and the loss needed both.
 
 ## The fix
 
-Both are closed, each as a rule of [the architecture](../design-details.md#what-leaves-a-store), which lists what every message relies on.
+Both are closed, each as a rule of [the architecture](../decisions/design-details.md#what-leaves-a-store), which lists what every message relies on.
 
 - R34: senders no longer choose. The worker holds back every message until the log is durable, unless `Message.WaitsForLog` lists its kind
   with the reason why it need not. A kind that is added later waits.

@@ -14,7 +14,7 @@ The client is the coordinator, and replicas trusted its steps to make sense. Thr
 - Two committed adds with one nonce, timestamp and leg number shared a record, so a restart lost one of them.
 
 The cache takes the last version that was written for the newest, and the disk takes the latest. So a restart changed what a key held. That changed how many bytes an entry
-handled, which decides [where it is cut short](../hostile-writes.md).
+handled, which decides [where it is cut short](../decisions/hostile-writes.md).
 
 ## The fix
 

@@ -12,7 +12,7 @@ One machine with a wrong clock put every range ahead, by up to a year, and a req
 
 ## The cause
 
-A store's clock was its own estimate, and [a rule for each case](../clocks.md) was to keep a wrong estimate from spreading.
+A store's clock was its own estimate, and [a rule for each case](../decisions/clocks.md) was to keep a wrong estimate from spreading.
 
 ## The fix
 

@@ -33,4 +33,4 @@ A later review agrees, and `TestInitOnWipedSeedsIsRefusedOnlyIfTheyWereToldTheir
 - `TestWipedNodeAndItsOldDisk` is **looser**, and rightly: it no longer requires peers to call within a second, which is the case above. It still requires them to find a node that has no seeds.
 - `TestStartRefusesWithAClearError` wants the same error, and allows it to come after the start. That is **looser in time only**.
 
-Both have since been [made stricter again](../changed-fault-tests.md#changes-that-had-no-verdict).
+Both have since been [made stricter again](../reviews/changed-fault-tests.md#changes-that-had-no-verdict).

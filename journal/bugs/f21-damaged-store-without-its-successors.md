@@ -19,7 +19,7 @@ one damaged disk and one restored, where going on loses writes ([F25](f25-two-do
 ## A second reader
 
 On real processes `PEERS`, `CLUSTER`, the engine's manifest and key, and the log were each damaged, with and without a reboot of that node. It came back by itself every time, also when all three processes were killed.
-After a reboot of all three, one damaged store stopped the ranges until an operator removed it, as the cost above says. [No rule can tell that from a loss](../undecidable-disks.md#x13-a-reboot-while-another-voter-is-away).
+After a reboot of all three, one damaged store stopped the ranges until an operator removed it, as the cost above says. [No rule can tell that from a loss](../decisions/undecidable-disks.md#x13-a-reboot-while-another-voter-is-away).
 
 `TestNodeDisownsOnlyWhatItRanItself` is **as strict** for the code that is left, with a case for each guard. `TestNewStoreKeepsOnlyAddresses` is **stricter**.
 Of the deleted mutants, `old-copy-disowns-nothing`, `silence-disowns-nothing` and one of the two `store-that-answers-is-not-gone` guarded code that is gone, and `disown-own` was put back.

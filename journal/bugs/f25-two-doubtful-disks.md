@@ -21,7 +21,7 @@ A damaged store is [no longer excused](f21-damaged-store-without-its-successors.
 **What it cost.** Such a range waits for an operator. So does a cluster whose folders were all put back on purpose without a reboot: it needs the word on two nodes of each range.
 Votes are some 60 bytes longer. The store's identity, tenures, gossip, status and the answer to `init` have new fields.
 
-**What is left** [cannot be decided](../undecidable-disks.md#x1-two-restored-disks): two disks that no voter and no sync counter saw get further look like a power cut.
+**What is left** [cannot be decided](../decisions/undecidable-disks.md#x1-two-restored-disks): two disks that no voter and no sync counter saw get further look like a power cut.
 
 ## Changed tests
 

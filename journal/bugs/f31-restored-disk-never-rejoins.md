@@ -19,7 +19,7 @@ Two seeds of the simulator failed beside this (F53). One was a copy that believe
 
 On real processes a disk was restored twice, after a peer was wiped, after both were, and after its own store had been replaced. It rejoined each time.
 But four storms of random restores, wipes, damage and reboots, one at a time, each [shut a restored disk out](bug-second-restore-shut-out.md). That is fixed.
-By reading, a real node that reboots and meets copies before its own peers takes their side. It sees just what a restored disk sees, so [that cannot be decided](../undecidable-disks.md#x12-what-a-node-has-not-heard).
+By reading, a real node that reboots and meets copies before its own peers takes their side. It sees just what a restored disk sees, so [that cannot be decided](../decisions/undecidable-disks.md#x12-what-a-node-has-not-heard).
 
 `TestRestoredDiskBelievesNewPeers` now gives its peer the cluster's credentials, which every real caller has. It is **as strict**.
 The guard for F53 passes over a node that holds no store, which no operator could name, and loosens no check. Its seeds now tell other stories, so they prove nothing.
@@ -39,7 +39,7 @@ If every old copy that a peer brings has the second note, and no store has a new
 **What it cost.** A store's record grows by some 15 bytes at each reboot.
 
 **What is left.** If some quorum needed an unrecorded disk while the node was away, as in a power cut, or if the restored disk has yet to be recorded, the returning node still keeps the others out, and must be emptied.
-It sees just what it would see of a fork, so [that cannot be decided](../undecidable-disks.md#x12-what-a-node-has-not-heard).
+It sees just what it would see of a fork, so [that cannot be decided](../decisions/undecidable-disks.md#x12-what-a-node-has-not-heard).
 
 ### A second reader
 

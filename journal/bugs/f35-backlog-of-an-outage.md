@@ -5,7 +5,7 @@ as the load lasted (P11, X15).
 
 **The cause.** A client's window stopped counting a transaction after 160 ms, so that those which wait for a dead range would not keep the rest out. It thus
 let in 3,200 a second however many were under way. Their holds outlasted their patience, were recovered, and the attempts began again, so that nearly all
-work was wasted. [An earlier trial](../black-box-check.md#a-backlog-of-transfers) narrowed the window whenever many lingered, and stopped the healthy ranges during a partial outage.
+work was wasted. [An earlier trial](../decisions/black-box-check.md#a-backlog-of-transfers) narrowed the window whenever many lingered, and stopped the healthy ranges during a partial outage.
 
 **The fix** tells three reasons for lingering apart.
 

@@ -3,7 +3,7 @@
 **How it showed.** A stored version was planted that passes its checksums and cannot be decoded, as a bug might write. A put to its key ended every node, and again at each
 start, so every other range stopped too (P11, P55). No client could plant one.
 
-**The cause.** It is found halfway through an entry, when the worker's batch holds half of that beside other ranges' changes. [Halting only the replica](../halting.md)
+**The cause.** It is found halfway through an entry, when the worker's batch holds half of that beside other ranges' changes. [Halting only the replica](../decisions/halting.md)
 was thought unsafe for that reason, so the node exited.
 
 **The fix.** The store still stops, which drops all that was half done, and its error now names the range. The node opens the store again with that replica halted from the

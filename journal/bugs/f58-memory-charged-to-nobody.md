@@ -17,7 +17,7 @@ One client took a node with `node.memory=512MiB` to as much as 2 GB, in five way
 Two more of the kind turned up. Requests that came together were each charged their average, so a large one that waited was nearly free once its small fellows were answered: now the last answer
 gives back all but the least. And the pool took a certificate at each of its addresses for another client: now it finds the certificate that holds most first.
 
-The guides gave three limits for memory (X17). All now give that of [the plan](../resilience.md#memory), which has holds in it.
+The guides gave three limits for memory (X17). All now give that of [the plan](../runs/resilience.md#memory), which has holds in it.
 
 ## The tests
 

@@ -30,7 +30,7 @@ After a scan has stalled with its fences up, current scans of those busy ranges 
 ## What is left
 
 A reader can still take half of the time of a range that it has keys in, and keep a write there waiting for a second. A writer's claim to be old is believed, on keys that it may write anyway.
-[Some queues](../resilience.md#what-falls-short) are not divided by certificate. [The processor now is](bug-processor-shares.md).
+[Some queues](../runs/resilience.md#what-falls-short) are not divided by certificate. [The processor now is](bug-processor-shares.md).
 
 `hostile`, `costly`, `access` and `overload-large-etcd` pass. `overload-etcd` was run on four cores of a crowded machine, where its driver fell behind, and it is not settled.
 With these fixes and those of F58 it served 2, 6, 14, 60, 65 and 74% of the peak, and without them 15, 15, 80 and 92%; the limit is 70%, and each passed once.

@@ -6,7 +6,7 @@
 
 **The cause.** ef3e152a's manifests name no author, so a new job took all earlier ones for its cluster's.
 
-**The fix.** A job writes there only if [a record names the newest of them](../copies-and-their-backups.md#manifests-that-name-no-author). Two earlier fixes went by the manifests' audit entries, and failed.
+**The fix.** A job writes there only if [a record names the newest of them](../decisions/copies-and-their-backups.md#manifests-that-name-no-author). Two earlier fixes went by the manifests' audit entries, and failed.
 
 **The cost.** A step for the operator, if ef3e152a stopped the place's job.
 

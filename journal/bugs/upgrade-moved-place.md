@@ -6,7 +6,7 @@
 
 **The cause.** A round guessed from audit entries and times who had written those manifests, and a failed guess was a fork.
 
-**The fix.** [It does not guess](../copies-and-their-backups.md#manifests-that-name-no-author). It still records a fork, but one empty file lifts that and keeps the place in use.
+**The fix.** [It does not guess](../decisions/copies-and-their-backups.md#manifests-that-name-no-author). It still records a fork, but one empty file lifts that and keeps the place in use.
 
 **The cost.** That one step, which stays [a known issue](upgrade-link-moved-on.md).
 

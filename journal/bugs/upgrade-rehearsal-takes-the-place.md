@@ -6,7 +6,7 @@
 
 **The cause.** A new job accepted any manifest without an author, unless it lay between a stopped job's last round and its stop. The rehearsal's failed round kept those times from being saved, and they said nothing of manifests after the stop.
 
-**The fix.** Such a manifest needs a record that names it, like [any other](../copies-and-their-backups.md). How far ef3e152a had taken each job is saved before this release changes any job, and no later round or stop moves that.
+**The fix.** Such a manifest needs a record that names it, like [any other](../decisions/copies-and-their-backups.md). How far ef3e152a had taken each job is saved before this release changes any job, and no later round or stop moves that.
 A job's `begun` and a round's `after` are gone, since they rose with rounds that wrote nothing.
 
 **The cost.** The system keyspace keeps the times of up to 64 places.

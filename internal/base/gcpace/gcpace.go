@@ -31,7 +31,7 @@ const busyBytes = 1 << 20
 // backstop. The nearer the heap is to that goal, the more of the marking falls on
 // whoever allocates, which would be the requests.
 //
-// A large heap gets huge pages, and gets them ahead of need, so that no request waits for the kernel (journal/steady-tail.md).
+// A large heap gets huge pages, and gets them ahead of need, so that no request waits for the kernel (journal/decisions/steady-tail.md).
 func Run(ctx context.Context, most uint64) {
 	if os.Getenv("GOGC") != "" {
 		return

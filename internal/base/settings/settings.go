@@ -21,7 +21,7 @@ type Settings struct {
 	NodeDeadAfter   time.Duration // node.dead-after
 	NodeSlowFactor  float64       // node.slow-factor; 0 is never
 	// node.max-version keeps "seam upgrade" from passing a version. It is off (0) by default, as nothing else raises
-	// one. Set it to found a cluster that an earlier release can join. No gain was measured (journal/upgrades.md).
+	// one. Set it to found a cluster that an earlier release can join. No gain was measured (journal/decisions/upgrades.md).
 	NodeMaxVersion int64 // node.max-version
 	NodeMemory     int64 // node.memory
 	SnapshotBudget int64 // snapshot.max-staged-bytes

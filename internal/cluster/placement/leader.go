@@ -80,7 +80,7 @@ func (p *plan) fit(s *store) bool {
 }
 
 // quickerThanLeader lets a store that is still catching up relieve an overworked leader. The snapshots that it
-// waits for give way to that leader's requests, so otherwise neither would recover (journal/coming-back.md).
+// waits for give way to that leader's requests, so otherwise neither would recover (journal/decisions/coming-back.md).
 func (p *plan) quickerThanLeader(m Member) bool {
 	own, _ := p.member(p.leader)
 	return m.Wait > 0 && m.Wait+time.Millisecond < own.Wait

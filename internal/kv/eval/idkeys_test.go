@@ -9,7 +9,7 @@ import (
 )
 
 // BenchmarkScanAmongRequestIDs counts 100 accounts that have 1,000 request IDs each. It
-// is why a write's record stays under its key: a scan steps over those at once (journal/locks-in-the-ranges.md).
+// is why a write's record stays under its key: a scan steps over those at once (journal/decisions/locks-in-the-ranges.md).
 func BenchmarkScanAmongRequestIDs(b *testing.B) {
 	for _, place := range []string{"under the key", "as keys"} {
 		b.Run(place, func(b *testing.B) {

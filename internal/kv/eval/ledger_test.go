@@ -19,14 +19,14 @@ import (
 var (
 	ledgerScale = flag.Int("ledger.scale", 5, "BenchmarkLedger has one part in this many of the accounts, the traffic and the memory")
 	// -ledger.roomy and -ledger.tight are off by default, so that the model keeps a real node's proportions
-	// (journal/steady-state.md). Give them to see what the caches are worth. They have no gain of their own.
+	// (journal/decisions/steady-state.md). Give them to see what the caches are worth. They have no gain of their own.
 	ledgerRoomy = flag.Bool("ledger.roomy", false, "give it all of the memory nonetheless")
 	ledgerTight = flag.Int("ledger.tight", 1, "or divide its memory by this as well")
 	ledgerRate  = flag.Int("ledger.rate", 40_000, "its writes in a real second")
 	ledgerScans = flag.Int("ledger.scans", 100, "it scans 10 to 100 keys once in this many rounds")
 	ledgerValue = flag.Int("ledger.value", 100, "its values have from this many bytes to two and a half times as many")
 	// It is off by default, as most writes need no ID. Give it to measure their records, which raised the CPU for a
-	// request from about 13 µs to 21 (journal/exactly-once.md).
+	// request from about 13 µs to 21 (journal/decisions/exactly-once.md).
 	ledgerNamed = flag.Bool("ledger.named", false, "give each of its writes a request ID")
 )
 

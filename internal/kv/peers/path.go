@@ -9,7 +9,7 @@ import (
 // When the link to a peer is cut, batches go by way of a third store, and nothing above
 // this package can tell. Each direction finds its own way. A store that hears no echo
 // sends heartbeats through each of its other peers in turn, and the receiver says how
-// they came. See journal/lasting-faults.md.
+// they came. See journal/decisions/lasting-faults.md.
 const (
 	// seekAfter is how many ticks pass without a new echo before relays are tried.
 	seekAfter = 3

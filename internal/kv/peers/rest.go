@@ -4,7 +4,7 @@ import "time"
 
 // A move or a merge brings together stores that have nothing to say to each other a moment later, and a store
 // meets hundreds that way. So a healthy peer that nobody asks about rests: it is sent no heartbeats unless it wants
-// them, and is taken to be as it was. Whoever next asks gives it a whole timeout to answer. See journal/resting-peers.md.
+// them, and is taken to be as it was. Whoever next asks gives it a whole timeout to answer. See journal/decisions/resting-peers.md.
 const (
 	// restAfter is in ticks, so a store that is paused loses interest in nobody.
 	restAfter = 15

@@ -9,7 +9,7 @@ import (
 // would only add to the work, so each timeout that accuses a store is stretched by
 // the delays lately seen: this store's own, the peer's own, and those of the peer's
 // echoes that did arrive in the end. Death shows none of these, so a cluster that
-// was well is not slowed by them. See journal/overload.md.
+// was well is not slowed by them. See journal/decisions/overload.md.
 const (
 	// The timeouts have room for usualDelay and usualEcho as they are.
 	usualDelay = 75 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 
 // After each window a store compares its waits with those of the peers that it works with.
 // So the judgment needs no gossip, takes as long among thousands of stores as among three,
-// and finds nobody slow when all are. See journal/slow-machines.md.
+// and finds nobody slow when all are. See journal/decisions/slow-machines.md.
 const (
 	// A window is slow if one of the waits is node.slow-factor times the peers', and a margin more.
 	// Links that carry only heartbeats give few samples, and so prove less.

@@ -25,7 +25,7 @@ const (
 	applyAtMost = 500 * time.Millisecond
 )
 
-// applier is a worker's part in applying entries (journal/late-apply.md).
+// applier is a worker's part in applying entries (journal/decisions/late-apply.md).
 //
 // Nobody waits for a follower to apply plain writes. So on a busy worker it does so late: several
 // entries in one turn, and in a group with others whose memory is fetched together. It applies

@@ -13,7 +13,7 @@ const (
 	laggingAfter = 200 * time.Millisecond
 )
 
-// backlogs is the line of followers that have much to apply (journal/coming-back.md).
+// backlogs is the line of followers that have much to apply (journal/decisions/coming-back.md).
 //
 // A store that was away has thousands. In one round they would take seconds, in which it
 // acknowledged nothing and installed no snapshot, and after which it would be avoided as slow.

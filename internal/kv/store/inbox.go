@@ -77,7 +77,7 @@ func (w *worker) fill(fill func(*inbox)) (due bool) {
 }
 
 // noteWave keeps a worker from gathering while its calls are all a coordinator's steps. No more of those come until the last
-// is answered, so gathering would only put the other stores' appends off to a later sync (journal/coordinator-speed.md).
+// is answered, so gathering would only put the other stores' appends off to a later sync (journal/decisions/coordinator-speed.md).
 func (w *worker) noteWave(calls []assignedCall) {
 	if slices.ContainsFunc(calls, func(c assignedCall) bool { return c.Request.Write.GetStep() == nil }) {
 		w.waveUntil = 0

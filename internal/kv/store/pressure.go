@@ -12,7 +12,7 @@ import (
 // pressureTicks is about how many ticks the pressure is the mean of.
 const pressureTicks = 4
 
-// A pace is how far one kind of background work gives way. They are measured in journal/overload.md.
+// A pace is how far one kind of background work gives way. They are measured in journal/decisions/overload.md.
 type pace struct {
 	// At a pressure of easy or less it goes at full speed. At n times that, it works
 	// for one part in n of the time.

@@ -14,7 +14,7 @@ import (
 
 // No GC threshold passes the GC limit, which is the earliest of the horizon and the pins. A pin is created only at or after
 // the GC limit, so the GC limit never falls, and a copy of any age is safe to collect by (R38). A pin covers every key, so a
-// merge, which takes the later of two thresholds, needs no rule of its own (journal/pins.md).
+// merge, which takes the later of two thresholds, needs no rule of its own (journal/decisions/pins.md).
 const (
 	// MaxPinAge is how long after its timestamp a pin may last.
 	MaxPinAge = 24 * time.Hour

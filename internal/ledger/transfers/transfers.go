@@ -32,7 +32,7 @@ type Config struct {
 	// House makes the house account one side of every transfer, and the payer of half.
 	//
 	// It is off by default, as it is the extreme of heat. Set it to measure that: three servers carried 30,500 to
-	// 32,300 transfers a second, against 31,000 on Zipf accounts (docs/performance.md, journal/transactions.md).
+	// 32,300 transfers a second, against 31,000 on Zipf accounts (docs/performance.md, journal/decisions/transactions.md).
 	House bool
 
 	// Rate is in transfers a second. At 0 the loop is closed, with Concurrency in flight.
@@ -43,7 +43,7 @@ type Config struct {
 	// AuditEvery, unless 0, is the pause between readings of all the balances at one timestamp.
 	//
 	// Both add answers that are checked while transfers run. They are off by default, so that a run measures transfers
-	// alone. Set them to check reads, or to time them beside holds. No gain was measured. journal/transaction-api.md
+	// alone. Set them to check reads, or to time them beside holds. No gain was measured. journal/decisions/transaction-api.md
 	// says how they are checked.
 	AuditEvery time.Duration
 	// Settle is a pause after the accounts are opened. The traffic then runs for WarmUp
@@ -51,7 +51,7 @@ type Config struct {
 	//
 	// Settle is off by default, as it lengthens the run. Set it so that new ranges' leaders can spread;
 	// bench/transfers.sh gives 8 s. Its gain was not measured apart, and the journal discusses only the ledger's
-	// (journal/scale.md).
+	// (journal/runs/scale.md).
 	Settle, WarmUp, Duration time.Duration
 
 	// Progress, if set, is called as each phase begins and then every second, never concurrently.

@@ -1,5 +1,5 @@
 // Package cork spaces out the writes of a busy connection. A write, and the wake-up at its other end,
-// cost as much as several requests do (journal/fewer-writes.md).
+// cost as much as several requests do (journal/decisions/fewer-writes.md).
 //
 // A message that comes soon after a write waits for a later message to take it along. Go's timers may be a
 // millisecond late, so the timer is only a backstop, and nothing is held unless later messages can be counted on.

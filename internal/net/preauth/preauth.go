@@ -1,5 +1,5 @@
 // Package preauth bounds what connections cost before they have shown a certificate:
-// descriptors, memory and CPU. See journal/strangers.md.
+// descriptors, memory and CPU. See journal/decisions/strangers.md.
 //
 // A plain limit would let strangers fill every place and so shut everybody out. A full
 // Listener instead closes the connection that has kept it waiting longest, among those

@@ -3,7 +3,7 @@
 // It serves the services that protoc-gen-go-grpc generates, to any gRPC client.
 // What grpc-go cannot offer is Inline: a service may start unary calls on the
 // connection's reader, take all that one read brought as a batch, and answer from
-// wherever the results turn up. journal/etcd-api.md has the reasons and the numbers.
+// wherever the results turn up. journal/decisions/etcd-api.md has the reasons and the numbers.
 //
 // All that a connection makes the node hold is charged to its account in a memory.Pool (account.go).
 //

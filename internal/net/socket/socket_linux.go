@@ -20,7 +20,7 @@ const (
 
 // chooseCongestionControl takes a new socket off BBR, if that is the machine's default. BBR
 // paces a burst of requests at the rate that it has seen so far, and every ten seconds keeps only
-// four packets in flight for 200 ms; see journal/many-ranges.md. Whether a process may
+// four packets in flight for 200 ms; see journal/decisions/many-ranges.md. Whether a process may
 // choose CUBIC is up to the machine, and Reno is open to all.
 func chooseCongestionControl(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
@@ -32,7 +32,7 @@ func chooseCongestionControl(_, _ string, raw syscall.RawConn) error {
 }
 
 // Tune has a lost packet sent again after 20 ms. The default is 200, and stalls
-// everything behind that packet; see journal/scale.md. An older kernel refuses,
+// everything behind that packet; see journal/runs/scale.md. An older kernel refuses,
 // and the connection stays as it was.
 func Tune(conn net.Conn) {
 	tcp, ok := conn.(*net.TCPConn)

@@ -238,7 +238,7 @@ func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
 //
 // An attempt that TCP has connected waits twice as long as the last for its hello, until the store answers one. That peer
 // is more likely slow or paused than out of reach. It, or a proxy before it, keeps a socket for each until it gets to them.
-// Of attempts that were under way together, only the first to connect shakes hands. See journal/handshakes.md.
+// Of attempts that were under way together, only the first to connect shakes hands. See journal/decisions/handshakes.md.
 func (e *Endpoint) Redial(ctx context.Context, lane Lane, store uint64, where func(store uint64) string) (*Conn, error) {
 	const stagger, maxDoublings = 150 * time.Millisecond, 5
 	type outcome struct {

@@ -1,6 +1,6 @@
 package etcdapi
 
-// etcd's Watch is served from the feed of changes (journal/etcd-watch.md). Each watch has a cursor, through which its
+// etcd's Watch is served from the feed of changes (journal/decisions/etcd-watch.md). Each watch has a cursor, through which its
 // events have been put in its stream's outbox. A reader follows the feed for all the watches that want the same,
 // and never waits for a client. A watch whose outbox is full is paused, and later goes on from its cursor.
 

@@ -14,7 +14,7 @@ const (
 	// transferBytes is how much of a table is read in sequence at a time.
 	transferBytes = 256 << 10
 	// WriteBytes is how much of one is written, and is on its way to the disk, at a time.
-	// Each sync of the Raft log waits behind that much of every table (journal/sharing-the-disk.md).
+	// Each sync of the Raft log waits behind that much of every table (journal/decisions/sharing-the-disk.md).
 	WriteBytes = 128 << 10
 	// fullSyncBytes takes its place where the only way to write back is to sync.
 	fullSyncBytes = 512 << 10

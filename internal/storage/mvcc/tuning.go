@@ -48,7 +48,7 @@ func (o Options) versionCacheBytes() int64 { return o.CacheBytes * 7 / 8 }
 func (o Options) blockCacheBytes() int64   { return o.CacheBytes / 8 }
 func (o Options) summaryBytes() int64      { return max(o.CacheBytes*11/16, 1<<20) }
 
-// pebbleOptions holds the choices measured in journal/engine-tuning.md, steady-state.md and value-separation.md.
+// pebbleOptions holds the choices measured in journal/decisions/engine-tuning.md, steady-state.md and value-separation.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
 	memTable := e.opts.MemTableBytes
 	var failures atomic.Uint64

@@ -25,18 +25,18 @@ func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 		}
 		return err
 	})
-	guide, readErr := fs.ReadFile(tree, "README.md")
-	if err != nil || readErr != nil {
-		t.Fatal(err, readErr)
+	if err != nil {
+		t.Fatal(err)
 	}
-	_, issues, _ := strings.Cut(string(guide), "\n## Known issues\n")
+	_, issues, _ := strings.Cut(read(t, "../../../README.md"), "\n## Known issues\n")
 	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues += read(t, "../../../docs/known-issues.md")
 	for _, row := range regexp.MustCompile("(?m)^\\| `(.+?)` \\|").FindAllStringSubmatch(issues, -1) {
 		for bug := range strings.SplitSeq(row[1], "`, `") {
 			listed[bug] = true
 		}
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("tests show %v, and README.md lists %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("tests show %v, and the known issues are %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }

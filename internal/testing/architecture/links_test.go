@@ -19,7 +19,8 @@ var (
 func TestLinksLeadSomewhere(t *testing.T) {
 	top, _ := filepath.Glob("../../../*.md")
 	nested, _ := filepath.Glob("../../../*/*.md")
-	for _, document := range append(top, nested...) {
+	deeper, _ := filepath.Glob("../../../*/*/*.md")
+	for _, document := range slices.Concat(top, nested, deeper) {
 		for _, match := range link.FindAllStringSubmatch(read(t, document), -1) {
 			target, anchor := document, match[2]
 			if match[1] != "" {

@@ -21,7 +21,7 @@ import (
 // line added to time.Now, which adds the seconds that it finds in a mapped file.
 const (
 	// skewVariable names that file. Only such a build reads it, so no real node's clock can be moved by it. The storms
-	// set it to test journal/clocks.md. No gain was measured.
+	// set it to test journal/decisions/clocks.md. No gain was measured.
 	skewVariable = "SEAM_CHAOS_SKEW"
 
 	readsClock = "\tsec, nsec, mono := runtimeNow()\n"

@@ -1,7 +1,7 @@
 // Package knownbug marks the tests that show a bug which is still open, and so are expected to fail.
 //
 // They are in files with the build tag "knownbugs", which "make test-known-bugs" runs. The known issues in
-// README.md describe each bug. Once it is fixed, its tests lose the mark and the tag.
+// README.md and docs/known-issues.md describe each bug. Once it is fixed, its tests lose the mark and the tag.
 package knownbug
 
 import (

@@ -30,24 +30,24 @@ type Config struct {
 	//
 	// It and the other modes below are off by default, so that a test has only what it asks for. Turn one on to test
 	// its subject; the storms choose by seed (mixOf, Run). None has a measured gain. Still is for scripts that must
-	// choose every move (journal/changed-fault-tests.md, "Slow nodes").
+	// choose every move (journal/reviews/changed-fault-tests.md, "Slow nodes").
 	Still bool
 	// Mistakes runs membership's decisions on every node, under an operator who makes mistakes.
 	//
-	// With one or the other of two guards taken out, 30 and 41 of 60 such seeds failed (journal/identity.md).
+	// With one or the other of two guards taken out, 30 and 41 of 60 such seeds failed (journal/decisions/identity.md).
 	Mistakes bool
 	// Damage gives the storms a disk that damages its files. What that does depends on
 	// how far Pebble's own goroutines have got, so such a run does not replay exactly.
 	//
-	// In 700 such seeds, 3,136 stores were set aside (journal/damaged-disks.md).
+	// In 700 such seeds, 3,136 stores were set aside (journal/decisions/damaged-disks.md).
 	Damage bool
 	// Cold lets reads need the disk, as Pace.Uncached and Node.Evict say.
 	//
-	// See journal/waiting-for-the-disk.md.
+	// See journal/decisions/waiting-for-the-disk.md.
 	Cold bool
 	// Transactions adds those to the storms, with callers that die and pause.
 	//
-	// See journal/transactions.md.
+	// See journal/decisions/transactions.md.
 	Transactions bool
 	// Queues has some of them queue for spans, over slow links.
 	//
@@ -55,11 +55,11 @@ type Config struct {
 	Queues bool
 	// Pins has the nodes poll the system keyspace, and the storms create pins and read at them.
 	//
-	// See journal/pins.md.
+	// See journal/decisions/pins.md.
 	Pins bool
 	// Policies has them poll too, and the storms change the number of replicas, for the cluster and for spans.
 	//
-	// See journal/five-replicas.md.
+	// See journal/decisions/five-replicas.md.
 	Policies bool
 	// Audit compares what the stores say with what is durable on their disks. It is for disks that nothing damages.
 	//
@@ -71,7 +71,7 @@ type Config struct {
 	CheckEvery time.Duration
 	// WrongClock gives one node, and some callers, clocks that are wrong by years.
 	//
-	// See journal/clocks.md.
+	// See journal/decisions/clocks.md.
 	WrongClock bool
 	// Build, with Mistakes, is the newest version that a new node can run at. With 0 the nodes have no versions.
 	Build version.Version

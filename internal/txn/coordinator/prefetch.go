@@ -2,7 +2,7 @@ package coordinator
 
 import "github.com/seamkv/seam/internal/base/prefetch"
 
-// A full round's transactions and slots take some 20 MB, so each pass over them would mostly wait for memory (journal/coordinator-speed.md).
+// A full round's transactions and slots take some 20 MB, so each pass over them would mostly wait for memory (journal/decisions/coordinator-speed.md).
 
 // fetchAhead returns what a pass must call before each item of a list. Fetches then run ahead of it, each so far ahead of the next that the next can follow its pointers.
 func fetchAhead[T any](list []T, fetches ...func(T)) (next func()) {

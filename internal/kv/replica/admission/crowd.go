@@ -11,7 +11,7 @@ import (
 // A scan needs all its ranges fenced at once, and a transaction needs all of its own unfenced. If each crowded range took turns by
 // itself, neither would often have all that it needs. So such ranges go by the cluster's clock: scans begin together at the start of
 // a period, and the rest of it is the writers'. Periods are powers of two, so a longer one starts with every shorter one.
-// No answer depends on it. journal/crowded-ranges.md has the gain and the cost.
+// No answer depends on it. journal/decisions/crowded-ranges.md has the gain and the cost.
 const (
 	// A period is the longer of these, rounded down. A fence usually lasts for about four commits.
 	commitsPerPeriod, fencesPerPeriod = 16, 5

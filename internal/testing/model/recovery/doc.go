@@ -16,5 +16,5 @@
 // Begin with quorum_test.go, which is the rule, and guards_test.go, which takes out
 // each clause in turn. sync_test.go tells what is written from what is synced.
 // "go test -v" prints the schedule that breaks each. "make model"
-// runs the long searches. journal/recovery-model.md has the results and the omissions.
+// runs the long searches. journal/decisions/recovery-model.md has the results and the omissions.
 package recovery

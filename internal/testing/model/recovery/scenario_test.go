@@ -10,7 +10,7 @@ import (
 
 var (
 	// -long searches wider bounds. It is off by default, as that takes about 40 minutes on three cores, against 10 s
-	// on two. Give it, by "make model", after a change to the rule for returning disks (journal/recovery-model.md).
+	// on two. Give it, by "make model", after a change to the rule for returning disks (journal/decisions/recovery-model.md).
 	long      = flag.Bool("long", false, "run the searches that take minutes")
 	maxStates = flag.Int("states", 100e6, "how many states a search may visit, at about 70 bytes each, before it fails")
 	walks     = flag.Int("walks", 200, "how many random walks each storm takes")

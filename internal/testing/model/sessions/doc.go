@@ -11,5 +11,5 @@
 //   - with no timer at all, scans and transactions do not deadlock, and a scan that keeps its fences needs one attempt.
 //
 // guards_test.go takes out each guard in turn, and "go test -v" prints the schedule that then breaks a check.
-// journal/locks-in-the-ranges.md has the results and the omissions.
+// journal/decisions/locks-in-the-ranges.md has the results and the omissions.
 package sessions

@@ -22,7 +22,7 @@ import (
 // Variable is the environment variable that holds a process's Plan, as JSON. Without it, nothing is delayed.
 //
 // It is unset by default, as delays slow a node. Only the storms that delay threads set it. They caught five of
-// seven planted races at least once, and a plain storm none (journal/delayed-threads.md).
+// seven planted races at least once, and a plain storm none (journal/decisions/delayed-threads.md).
 const Variable = "SEAM_DELAYS"
 
 // A Plan says which sites a process arms, and how.

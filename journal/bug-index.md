@@ -1,594 +1,0 @@
-# The bugs, and what became of each
-
-Each file tells how a bug showed, what caused it, how it was fixed and which test shows it. A bug is fixed unless the last column names a part that is left, as [the README's known issues](../README.md#known-issues) do.
-P numbers are those of [the list of promises](promise-list.md), and X numbers those of [the first list](first-promise-list.md). [bugs.md](bugs.md) has the earlier ones.
-
-## Known at 59bf68e
-
-F1 to F17 lost writes or gave wrong answers with no restored disk, and F18 to F32 with one. F33 to F53 are hangs, collapses and full disks. F54 to F61 are what one caller could do to the others.
-
-| | | left |
-| --- | --- | --- |
-| F1 | [A vote for a log that was not yet durable](bugs/f01-votes-for-an-unsynced-log.md) | |
-| F2 | [One client's steps made the replicas differ](bugs/f02-steps-out-of-turn.md) | |
-| F3 | [A write that failed cost the store](bugs/f03-failed-write-cost-the-store.md) | |
-| F4 | [Etcd's STM and make-mirror missed acknowledged writes](bugs/f04-revisions-for-other-keys.md) | |
-| F5 | [The documented retry paid twice](bugs/f05-repeat-that-read.md) | |
-| F6 | [A span delete was taken for a piece of another](bugs/f06-span-delete-pieces.md) | |
-| F7 | [Stale sectors of a table gave wrong values](bugs/f07-stale-sectors.md) | |
-| F8 | [After one replica went wrong, the only right one was overwritten](bugs/f08-right-replica-overwritten.md) | |
-| F9 | [A wrong replica went on serving](bugs/f09-wrong-replica-goes-on-serving.md) | |
-| F10 | [One wrong clock moved the cluster's time for good](bugs/f10-one-clock-moved-the-time.md) | |
-| F11 | [A repeat that was made in time applied again](bugs/f11-late-repeats.md) | |
-| F12 | [A node that woke from a pause judged reads by a clock that stood still](bugs/f12-waking-node.md) | |
-| F13 | [A node spoke for the time before it had met a peer](bugs/f13-wrong-clock-at-start.md) | |
-| F14 | [A repeat of a paid transfer was refused](bugs/f14-refused-while-held.md) | |
-| F15 | [A deleted span was said to have been empty](bugs/f15-span-with-previous.md) | |
-| F16 | [A padded counter had a wrong total](bugs/f16-padded-counter.md) | |
-| F17 | [A command failed after its write had applied](bugs/f17-exit-codes-after-a-write.md) | |
-| F18 | [An old disk that was its range's only voter](bugs/f18-sole-voters-old-disk.md) | |
-| F19 | [A recovery lost writes that it did not show](bugs/f19-recovery-and-transactions.md) | |
-| F20 | [`seam init` on a wiped node](bugs/f20-init-on-a-wiped-node.md) | |
-| F21 | [A damaged store was gone without its successors](bugs/f21-damaged-store-without-its-successors.md) | |
-| F22 | [An ousted original in a wide quorum](bugs/f22-ousted-original-in-a-wide-quorum.md) | |
-| F23 | [A snapshot of a left half cleared the last copy of the right](bugs/f23-last-copy-of-a-right-half.md) | |
-| F24 | [A recovery rebuilt what it had not shown, and reused timestamps](bugs/f24-recovery-as-shown.md) | |
-| F25 | [Two doubtful disks were each excused](bugs/f25-two-doubtful-disks.md) | |
-| F26 | [Clients followed the wrong side of a recovery](bugs/f26-clients-and-the-two-sides.md) | |
-| F27 | [A known node brought word from copies](bugs/f27-known-node-brings-word-from-copies.md) | |
-| F27 | [A new store followed a recovery that had not invited it](bugs/f27-new-store-followed-a-stray-recovery.md) | |
-| F28 | [Operators' commands mixed the answers of two lineages](bugs/f28-commands-mixed-two-lineages.md) | |
-| F29 | [Restarts with no network split the cluster](bugs/f29-restarts-without-a-network.md) | |
-| F30 | [One stranger's word stopped a whole cluster](bugs/f30-stranger-fences-a-cluster.md) | |
-| F31 | [A restored disk that never rejoined](bugs/f31-restored-disk-never-rejoins.md) | |
-| F32 | [Two forced removals waited for each other](bugs/f32-forced-removals-wait-for-each-other.md) | |
-| F33 | [Deleting filled the disks](bugs/f33-deleting-filled-the-disks.md) | `no-room-to-compact` |
-| F34 | [A slow follower took snapshots for ever](bugs/f34-slow-follower.md) | |
-| F35 | [Transfers never got over an outage](bugs/f35-backlog-of-an-outage.md) | |
-| F36 | [One burst on nearly empty accounts was a livelock](bugs/f36-nearly-empty-accounts.md) | |
-| F37 | [With slow disks, nobody was elected and no write was acknowledged](bugs/f37-slow-disks.md) | |
-| F38 | [A leader whose disk hung was never replaced](bugs/f38-hung-leader.md) | |
-| F39 | [Two flipped bits took the majority from every range](bugs/f39-two-flipped-bits.md) | `two-stores-cannot-open` |
-| F40 | [A disputed range was never repaired, and stopped for good after two restarts](bugs/f40-disputed-range-is-not-repaired.md) | |
-| F41 | [One version that made no sense ended all three nodes](bugs/f41-senseless-version.md) | |
-| F42 | [A voter with a full disk was never filled](bugs/f42-full-voter-behind-a-stale-neighbor.md) | |
-| F43 | [Conditions on an emptied span stopped every range](bugs/f43-conditions-on-emptied-spans.md) | |
-| F44 | [A lost range shut a healthy one](bugs/f44-lost-home.md) | |
-| F45 | [The oldest request did not get through](bugs/f45-oldest-gets-through.md) | |
-| F46 | [A wide scan never ended while ranges split](bugs/f46-split-overtook-a-seal.md) | |
-| F47 | [A node was ready too soon](bugs/f47-ready-too-soon.md) | |
-| F48 | [Staged files kept a store from opening](bugs/f48-staged-files-kept-a-store-shut.md) | |
-| F49 | [The logs outgrew their setting, and deleted space did not return after a restart](bugs/f49-logs-and-deleted-space.md) | |
-| F50 | [One bad node cut off etcd's clients, and failed their STM](bugs/f50-etcd-clients-and-one-bad-node.md) | |
-| F51 | [Three things that outlasted their time](bugs/f51-deadlines-searches-and-budgets.md) | |
-| F52 | [Status called every range available while a client could not read them all](bugs/f52-links-that-fail-in-turn.md) | |
-| F53 | [Two seeds failed by the simulator's own faults](bugs/f53-seeds-that-failed-by-the-simulator.md) | |
-| F54 | [A caller with no certificate closed both of a node's ports](bugs/f54-stranger-closes-the-ports.md) | |
-| F55 | [A request ID told a limited client of other keys](bugs/f55-request-ids-and-prefixes.md) | |
-| F56 | [A limited client could halve another's transfers](bugs/f56-forged-steps.md) | |
-| F57 | [A reader took every file descriptor at the HTTP port](bugs/f57-descriptors-at-the-http-port.md) | |
-| F58 | [Five ways for one client to fill a node's memory](bugs/f58-memory-charged-to-nobody.md) | |
-| F59 | [Four ways for a limited reader to shut the others out](bugs/f59-shares-by-certificate.md) | |
-| F60 | [An Inquire left data that nothing removed](bugs/f60-inquiries-from-the-future.md) | |
-| F61 | [A client stayed with a revoked node, and refused attempts hid real actions](bugs/f61-revoked-node-and-refused-attempts.md) | |
-
-## Found since
-
-Most were found by second readers who tried to break those fixes, and by [the checks of the promises](promise-checks.md).
-
-| | left |
-| --- | --- |
-| [Writes that an operator gave up left half a transaction, and its repeat applied twice](bugs/bug-accepted-old-disks.md) | |
-| [The simulator's audit blamed a merge that a later leader had replaced](bugs/bug-audit-blamed-a-replaced-merge.md) | |
-| [The simulator's audit blamed a request for votes that a leader had overtaken](bugs/bug-audit-knew-of-no-leader.md) | |
-| [A repeat could be answered before its writes were resolved](bugs/bug-await-born-early.md) | |
-| [Backups go on serving once they are shown to be old](bugs/bug-backups-keep-serving.md) | |
-| [Ballast was kept where its room was needed, and counted where it held none](bugs/bug-ballast-was-not-given-up.md) | |
-| [A bound just after the longest key was taken for a key](bugs/bug-bounds-longer-than-a-key.md) | |
-| [A slow scan could fail on every attempt](bugs/bug-brief-fences-in-turn.md) | |
-| [A call that broke off passed for a store's absence](bugs/bug-broken-call-passed-for-absence.md) | |
-| [One burst of Prepares stopped a store](bugs/bug-burst-of-prepares.md) | |
-| [One caller could have status call a sound range unavailable](bugs/bug-callers-falsify-status.md) | |
-| [`seam check` passed a disputed range](bugs/bug-check-passed-a-disputed-range.md) | |
-| [A large store checked its ranges less often than promised](bugs/bug-checks-of-a-large-store.md) | |
-| [A waiter behind an overdue span claimed the whole span](bugs/bug-claim-beyond-own-keys.md) | |
-| [The simulator judged a claim that no witness had borne out](bugs/bug-claim-judged-without-its-witness.md) | |
-| [A limited client's waiting transactions held up those on other keys](bugs/bug-claims-on-others-keys.md) | |
-| [Keys were cleared on old news of their other voters](bugs/bug-clearing-on-old-news.md) | |
-| [A clock that was earlier than the certificates shut its node out](bugs/bug-clock-before-the-certificates.md) | |
-| [A Close that outlived a restore left half transfers](bugs/bug-close-outlived-a-restore.md) | |
-| [Commands and the console stayed with a revoked node](bugs/bug-commands-stayed-with-a-revoked-node.md) | |
-| [A salvage missed the decisions of a range that was being merged away](bugs/bug-salvage-missed-merged-decisions.md) | |
-| [A wrong leader was copied over both followers before any check](bugs/bug-copied-before-a-check.md) | |
-| [An install could rest on a table that was never sealed](bugs/bug-copied-table-was-not-sealed.md) | |
-| [A stranger closed a port with 200 hellos a second](bugs/bug-costly-curve.md) | |
-| [A voter's word that it kept some keys counted for ever](bugs/bug-custody-never-expired.md) | |
-| [A snapshot installed beside a bad page dropped its neighbors' keys](bugs/bug-cut-beside-a-bad-page.md) | |
-| [A damaged entry of the log outvoted the only right replica](bugs/bug-damaged-entry-outvotes.md) | |
-| [A damaged table was not called so if Pebble met it first](bugs/bug-damaged-table-met-in-the-background.md) | |
-| [Decoding took memory and time that nobody was charged for](bugs/bug-decoding-charged-to-nobody.md) | |
-| [A new leader forgot that two digests had differed](bugs/bug-difference-forgotten-by-the-next-leader.md) | |
-| [A leader saw two digests differ, and went on answering](bugs/bug-difference-without-a-verdict.md) | |
-| [A dispute went on after the keys had been put right](bugs/bug-dispute-outlasts-its-cure.md) | |
-| [A repair could leave a disputed range stuck](bugs/bug-dispute-stuck-in-a-repair.md) | |
-| [A disputed range acknowledged a put that two replicas had no time for](bugs/bug-disputed-entry-ended-early.md) | |
-| [A disputed leader took its own word for holds and decisions](bugs/bug-disputed-leader-took-its-own-word.md) | |
-| [A flood at its own address kept a distant client from ever connecting](bugs/bug-distant-client-shut-out.md) | |
-| [A diverged leader that could commit nothing never handed over](bugs/bug-diverged-leader-could-commit-nothing.md) | |
-| [A diverged leader kept its range down while both followers were draining](bugs/bug-diverged-leader-with-no-successor.md) | |
-| [A removal that began before a dispute settled it, once its node had died](bugs/bug-earlier-removal-outlasted-its-node.md) | |
-| [With three equally slow disks, leadership kept moving](bugs/bug-equally-slow-disks.md) | |
-| [A long fetch passed for a hung disk, and one follower's fetches kept out another's](bugs/bug-fetches-on-a-slow-disk.md) | |
-| [A flag before the command ran another command](bugs/bug-flag-hid-the-command.md) | |
-| [`TestExcessIsRefusedEarly` failed now and then](bugs/bug-flaky-excess-is-refused-early.md) | |
-| [`TestFollowerReadsChooseTheirReplica` failed now and then](bugs/bug-flaky-follower-reads-choose.md) | |
-| [Four tests of identity failed on a crowded machine](bugs/bug-flaky-identity-tests.md) | |
-| [`TestWrongAnswersAreCaught` failed now and then](bugs/bug-flaky-wrong-answers-are-caught.md) | |
-| [A limited client's flood of large writes delays the others](bugs/bug-flood-of-large-writes.md) | `flood-of-large-writes` |
-| [A forced removal beside a disk that was known to be old](bugs/bug-forced-removal-beside-an-old-disk.md) | |
-| [A caller forges a Resolve of its own transaction](bugs/bug-forged-resolve.md) | |
-| [A range that had been merged away came back on a restored disk](bugs/bug-forgotten-range-revived.md) | |
-| [An earlier `CLUSTER` file founded the cluster again](bugs/bug-founded-again.md) | |
-| [Power cuts during `seam init` left a cluster that never served](bugs/bug-founding-interrupted-twice.md) | |
-| [A key that was full of request IDs had its neighbors refused](bugs/bug-full-key-refused-its-neighbors.md) | |
-| [A reader could fill a range's list of fences](bugs/bug-full-list-of-fences.md) | |
-| [With every clock set back, a committed timestamp was called the future](bugs/bug-future-with-clocks-set-back.md) | |
-| [A transaction that no recovery had touched was left unknown](bugs/bug-gaps-covered-across-recoveries.md) | |
-| [A member's malformed gossip could stop any node](bugs/bug-gossip-panic.md) | |
-| [Too many greetings for a slow node, and too few for a seed](bugs/bug-greetings-and-seeds.md) | |
-| [A node with little memory spent most of its processor on garbage](bugs/bug-heap-limit-of-a-small-node.md) | |
-| [A replica that restarted after a merge was taken for diverged](bugs/bug-holds-in-another-order.md) | |
-| [A hold was spared for disks that had long been quick again](bugs/bug-holds-spared-too-long.md) | |
-| [`seam init` outran the members that were looking for its nodes](bugs/bug-init-outran-the-old-members.md) | |
-| [After a forfeit, a node deleted copies that may have been the last of some writes](bugs/bug-kept-copy-after-a-forfeit.md) | |
-| [A large value at a range's end had it split one key at a time](bugs/bug-large-last-value.md) | |
-| [Reads of a large value outran the collector](bugs/bug-large-reads-outran-the-collector.md) | |
-| [A limited certificate's wide scans ran out of time under faults](bugs/bug-limited-wide-scans.md) | |
-| [A range that lost nothing committed on votes that a recovery had lost](bugs/bug-living-home-committed-lost-votes.md) | |
-| [A start that found the sync counter locked deleted it](bugs/bug-locked-counter-was-deleted.md) | |
-| [Fast writes take the Raft logs past their setting](bugs/bug-logs-outrun-their-limit.md) | `writes-outrun-a-snapshot` |
-| [After a reboot, a lone node gave up the damaged end of its log](bugs/bug-lone-node-gave-up-its-tail.md) | |
-| [Three more ways for a lost range to shut a healthy one](bugs/bug-lost-range-still-shut-others.md) | |
-| [A store that has rebooted 30,000 times is shut out](bugs/bug-many-reboots.md) | |
-| [Mending wrote zeros over an acknowledged write](bugs/bug-mending-ignored-the-sync-counter.md) | |
-| [Merges made quiet keys forget their dated request IDs early](bugs/bug-merge-spread-early-forgetting.md) | |
-| [TestAgainstModel failed when a replica lagged](bugs/bug-model-test-and-a-lagging-replica.md) | |
-| [A node stayed apart after every address had changed](bugs/bug-moved-node-stays-apart.md) | |
-| [The word for old disks left newer disks serving beside it](bugs/bug-newer-disks-beside-a-restore.md) | |
-| [The newest disks seemed old, once their copies had run](bugs/bug-newest-disks-seemed-old.md) | |
-| [News did not cross the one link that worked](bugs/bug-news-found-no-link.md) | |
-| [A nil condition meant that the value is empty](bugs/bug-nil-condition.md) | |
-| [A replica with no room for its copy was stuck, and status did not say why](bugs/bug-no-room-for-a-copy.md) | |
-| [A voter with no room for a snapshot stayed behind](bugs/bug-no-room-for-a-snapshot.md) | |
-| [A disk that is far past full can be left with no room to compact](bugs/bug-no-room-to-compact.md) | `no-room-to-compact` |
-| [One old copy erased the proof against the next](bugs/bug-old-copy-lowered-the-counter.md) | |
-| [An old disk counted once its store had another process](bugs/bug-old-disk-excused-by-its-successor.md) | |
-| [One gap cannot say which transactions a recovery has divided](bugs/bug-one-gap-for-every-transaction.md) | |
-| [Status did not tell of refusals for want of memory](bugs/bug-overload-for-want-of-memory.md) | |
-| [A call that was refused for overload ended up to 0.7 s after its deadline](bugs/bug-overload-pause-outlasted-the-deadline.md) | |
-| [A follower that differed was overwritten before it had kept a copy](bugs/bug-overwritten-before-its-copy.md) | |
-| [An STM on healthy ranges hung while the first range was lost](bugs/bug-past-reads-needed-the-first-range.md) | |
-| [A `Txn` that read only the past waited for a hold](bugs/bug-past-txn-waits-for-a-hold.md) | |
-| [A paused replica could not campaign after a change of members](bugs/bug-paused-behind-its-voters.md) | |
-| [A paused replica never answered a survey](bugs/bug-paused-replica-answered-no-survey.md) | |
-| [The plan of a recovery panicked at a span that only a remnant held](bugs/bug-plan-panicked-at-a-remnant.md) | |
-| [A Prepare gave up its place too early](bugs/bug-prepare-yields-too-early.md) | |
-| [Waiting Prepares kept their own caller's Commits out](bugs/bug-prepares-kept-commits-out.md) | |
-| [A limited client's flood took the processor from the others](bugs/bug-processor-shares.md) | |
-| [A promise to a founder was forgotten](bugs/bug-promise-to-a-founder-was-forgotten.md) | |
-| [All promises to a founder shared one deadline](bugs/bug-promises-shared-one-deadline.md) | |
-| [Reads were refused for good at revisions that only looked provisional](bugs/bug-provisional-without-cause.md) | |
-| [A committed transaction ended unknown because its home refused a question](bugs/bug-question-admitted-as-a-commit.md) | |
-| [A queue that outlasted its callers let none of them commit](bugs/bug-queue-outlasts-its-callers.md) | |
-| [Range IDs were given out again after old disks, and later splits erased keys](bugs/bug-range-ids-given-twice.md) | |
-| [The drill of one full disk could not read its data back](bugs/bug-read-back-too-large.md) | |
-| [On slow disks, a reader's fences stopped the writers](bugs/bug-reader-stopped-writers-on-slow-disks.md) | |
-| [After a rebuild, a store went on naming its fellows' old incarnations](bugs/bug-rebuild-counted-replicas-twice.md) | |
-| [Tables of receipts passed for a backlog, for ever](bugs/bug-receipts-passed-for-a-backlog.md) | |
-| [A recovery said for ever that it could be run again](bugs/bug-recovery-beside-a-waiting-voter.md) | |
-| [One read ended every node that it was sent to](bugs/bug-refused-current-read.md) | |
-| [A recovery applied a write that had been refused, beside its retry](bugs/bug-refused-write-in-a-tail.md) | |
-| [A process that a node would refuse was heard through a relay](bugs/bug-relayed-rival.md) | |
-| [A release went to an earlier folder of the same store](bugs/bug-release-of-an-earlier-folder.md) | |
-| [A remnant lacked records and holds, and was skipped on too little evidence](bugs/bug-remnant-was-not-enough.md) | |
-| [A forced removal beside an unseen restore lets a repeat pay twice](bugs/bug-removal-beside-a-restore.md) | |
-| [A removal was called done though only one node knew of it](bugs/bug-removal-that-nobody-heard-of.md) | |
-| [Renewing certificates left no way to revoke the old ones](bugs/bug-renewal-lost-the-old-certificates.md) | |
-| [A transaction that a recovery had divided was reported as done](bugs/bug-repeat-after-a-recovery.md) | |
-| [Repeats go unanswered while the cluster stays slow](bugs/bug-repeat-needs-longer.md) | |
-| [A repeat stayed behind every newcomer for up to a minute](bugs/bug-repeat-stayed-aside.md) | |
-| [A repeat of a paid transaction was called invalid](bugs/bug-repeat-too-large-to-send.md) | |
-| [With slow syncs, a transaction's repeats each began anew](bugs/bug-repeats-began-anew.md) | |
-| [A transaction that was repeated from new clients was always the youngest](bugs/bug-repeats-from-new-clients.md) | |
-| [A damaged store that was long replaced is still waited for](bugs/bug-replaced-but-not-gone.md) | |
-| [A restored cluster exited when one node knew of what it gave up](bugs/bug-restored-cluster-exits.md) | |
-| [A restored spare node said that it was ready](bugs/bug-restored-spare-is-ready.md) | |
-| [A revision could miss an acknowledged write if a deposed leader answered a fence](bugs/bug-revision-behind-a-fence.md) | |
-| [A revision could miss the writes of a range that had just moved](bugs/bug-revision-behind-a-move.md) | |
-| [A process that its copy had replaced still counted towards a revision](bugs/bug-revision-from-a-replaced-process.md) | |
-| [An STM missed acknowledged writes after a conflict](bugs/bug-revision-of-a-failed-txn.md) | |
-| [A scan waited at one range's bar while it fenced the others](bugs/bug-scans-barred-ranges-in-turn.md) | |
-| [On slow disks, a current scan of busy ranges never ended](bugs/bug-scans-on-slow-disks.md) | |
-| [A disk that was restored after another was shut out](bugs/bug-second-restore-shut-out.md) | |
-| [With no sync counter, each word for an old disk undid the one before](bugs/bug-second-word-undid-the-first.md) | |
-| [A store that was set aside ended a dispute, in favor of the wrong value](bugs/bug-set-aside-ends-a-dispute.md) | |
-| [A limited client could shut out etcd calls that a node passes on](bugs/bug-shared-window.md) | |
-| [A short storm could miss its own hard case](bugs/bug-short-storm-missed-its-hard-case.md) | |
-| [A silent reader took every file descriptor at the main port](bugs/bug-silent-reader-at-the-main-port.md) | |
-| [Comparing a snapshot took far longer than installing it](bugs/bug-slow-comparison.md) | |
-| [A node that had missed many splits took minutes to return](bugs/bug-slow-return-after-many-splits.md) | |
-| [Slow seeds let a node run another cluster's folder](bugs/bug-slow-seeds-pass-a-wrong-folder.md) | |
-| [Small steps could leave gigabytes on every replica](bugs/bug-small-steps-with-large-outcomes.md) | |
-| [A leader passed on data that its own log named as wrong](bugs/bug-snapshot-past-a-logged-verdict.md) | |
-| [A dated span delete applied twice after a recovery](bugs/bug-span-delete-after-a-recovery.md) | |
-| [A dated span delete loses its answer with a busy key's IDs](bugs/bug-span-delete-over-a-busy-key.md) | |
-| [A span delete went unanswered, and the judge called right answers wrong](bugs/bug-span-delete-repeats-waited.md) | |
-| [A copied spare got a fork through its vetting](bugs/bug-spare-vouches-for-a-fork.md) | |
-| [A hung disk seemed mended whenever the processor was busy](bugs/bug-stalled-disk-seemed-mended.md) | |
-| [Status called a range whole while it was still replacing a dead voter](bugs/bug-status-of-a-joint-range.md) | |
-| [An STM on healthy ranges is refused while another range is lost](bugs/bug-stm-beside-a-lost-range.md) | `stm-beside-a-lost-range` |
-| [A peer that was slow to answer was dialed twenty times over](bugs/bug-storm-of-hellos.md) | |
-| [A cut filled the proxies with hellos](bugs/n34-hellos-across-a-cut.md) | |
-| [A stranger spoke for a copy, and a client followed its recovery](bugs/bug-stranger-spoke-for-a-copy.md) | |
-| [A lone survivor that restarts refuses reads at the last write](bugs/bug-survivor-behind.md) | reads of the last moments |
-| [One forced removal missed another](bugs/bug-suspended-forced-removal.md) | |
-| [Tests that failed on a crowded machine](bugs/bug-tests-on-a-crowded-machine.md) | |
-| [A power cut and a restart could cost a sound store](bugs/bug-torn-log-was-needed-twice.md) | |
-| [A transaction is declined for the totals of the branch that it does not take](bugs/bug-totals-of-the-other-branch.md) | |
-| [One request ID paid three times](bugs/bug-redated-id.md) | |
-| [An ID that was dropped before the upgrade paid again](bugs/bug-dropped-id-redated.md) | |
-| [A coordinator that had just started took an old call for a new one](bugs/bug-coordinator-lost-the-age.md) | |
-| [Request IDs that only seemed to work](bugs/bug-ids-that-seemed-to-work.md) | |
-| [etcd deletes removed values that they never returned](bugs/bug-drain.md) | |
-| [Node's etcd3 paid twice](bugs/bug-etcd3-paid-twice.md) | |
-| [A trace confirmed a limited caller's guess](bugs/bug-trace-confirmed-a-guess.md) | |
-| [Traces took the room of request IDs](bugs/bug-traces-took-the-room-of-request-ids.md) | |
-| [Transactions of one age barred each other](bugs/bug-transactions-of-one-age.md) | |
-| [The note of a trust died with its leader](bugs/bug-trust-dies-with-its-leader.md) | |
-| [Two stores that cannot open take the majority from their ranges](bugs/bug-two-stores-cannot-open.md) | `two-stores-cannot-open` |
-| [A repeat applied again after a recovery, if its request ID had no date](bugs/bug-undated-id-applied-again.md) | |
-| [Sound disks that could not save their peers were taken for copies](bugs/bug-unsaved-introduction.md) | |
-| [A copy from before a store joined had it declared gone](bugs/bug-unused-store-had-joined.md) | |
-| [A transaction committed on a vote that a recovery had lost](bugs/bug-vote-that-a-recovery-lost.md) | |
-| [A returning voter never caught up with a range that kept splitting](bugs/bug-voter-chased-a-splitting-range.md) | |
-| [Two tests waited for a sync that a voter need not make](bugs/bug-voter-had-nothing-to-sync.md) | |
-| [A backup that was put back under a running client confirmed half transfers](bugs/bug-votes-outlived-a-restore.md) | |
-| [The client lost its cluster while idle, and hung behind a forwarded port](bugs/bug-client-could-not-reach-its-cluster.md) | |
-| [The client's clock fell when a paused node resumed](bugs/bug-falling-clock.md) | |
-| [Wedged engines kept their memory, and could pile up](bugs/bug-wedged-engines-piled-up.md) | |
-| [The defence against hostile fences starved honest scans](bugs/bug-wide-counts.md) | |
-| [A crash during an upgrade left a replica with stale holds](bugs/bug-holds-of-old-entries.md) | |
-| [Current scans of many ranges could keep failing](bugs/bug-wide-scans-after-a-stall.md) | |
-| [The newest disks keep out a rebooted node that last heard their copies](bugs/bug-witness-of-copies-kept-out.md) | |
-| [The word for old disks went ahead without nodes that were serving](bugs/bug-word-left-nodes-out.md) | |
-| [The word for old disks revived a range beside what it had become](bugs/bug-word-revived-a-split-range.md) | |
-| [Writes to two bad pages still took the majority from every range](bugs/bug-writes-to-two-bad-pages.md) | |
-| [A voter that was ruled out while away kept no copy](bugs/bug-ruled-out-while-away.md) | |
-| [A node that had just started called a repeat invalid](bugs/bug-negative-birth.md) | |
-| [A removed voter's old disk helped to elect an old log](bugs/bug-removed-voter-elected-an-old-log.md) | |
-| [A sync counter on the data's volume passed an old disk for a current one](bugs/bug-counter-on-a-disk.md) | |
-| [Half of a transaction was told that it had committed, after the upgrade](bugs/bug-half-a-transaction-after-the-upgrade.md) | |
-| [`node.max-version=1` did not keep the way back open](bugs/bug-max-version-did-not-hold.md) | |
-| [A salvage went on without a node that was restarting](bugs/bug-salvage-without-a-node.md) | |
-| [The guide to salvage had an operator pay twice](bugs/bug-dropped-writes-made-twice.md) | |
-| [The slower of two restores failed, and `seam open` opened what was never restored](bugs/bug-restore-and-open.md) | |
-| [A cluster restored on a slow clock reused the lost past](bugs/bug-restore-on-a-slow-clock.md) | |
-| [A salvage took a settled split for a deposed leader's](bugs/bug-salvage-of-a-settled-split.md) | |
-| [A salvage cut a Commit from only one half of a split](bugs/bug-salvage-cut-one-half.md) | |
-| [A salvage applied two attempts of one payment](bugs/bug-salvage-of-two-attempts.md) | |
-| [Staged tables outgrew the budget](bugs/bug-staged-tables-outgrew-the-budget.md) | |
-| [A log on another disk: a lost link, and a forgotten flag](bugs/bug-log-link-lost-or-unwatched.md) | |
-| [A full audit trail made a restore impossible](bugs/bug-restore-of-a-full-trail.md) | |
-| [A deposed leader's answer to a poll made a node refuse a pinned read](bugs/bug-poll-of-a-deposed-leader.md) | |
-| [A restore failed because a load was born ahead of the clock](bugs/bug-birth-of-a-load.md) | |
-| [A queue for one span held up every other span](bugs/bug-queue-for-one-span.md) | |
-| [A backup claimed success after its files were removed](bugs/bug-backup-of-missing-files.md) | |
-| [A restore opened a cluster at another time than it was asked for](bugs/bug-restore-of-another-time.md) | |
-| [Repeats of a large record filled the coordinator's memory](bugs/bug-repeats-of-a-large-record.md) | |
-| [A follower's waiting entries kept whole frames in memory](bugs/bug-entries-kept-their-frames.md) | |
-| [One small transaction could ask a node for an answer of a gigabyte](bugs/bug-one-value-read-many-times.md) | |
-| [A backup to a dead mount never ended](bugs/bug-backup-to-a-dead-mount.md) | |
-| [A transaction in doubt could be called invalid](bugs/bug-too-large-in-doubt.md) | |
-| [Transactions spoiled every slow current scan](bugs/bug-transactions-spoiled-wide-scans.md) | |
-| [The recovery of many dead locks choked itself](bugs/bug-flood-of-dead-locks.md) | |
-| [A coordinator tried homes that had no majority](bugs/bug-home-without-a-majority.md) | |
-| [A voter that had missed a split waited for gossip](bugs/bug-missed-split-waited-for-gossip.md) | |
-| [Stalled watchers starved other clients](bugs/bug-stalled-watchers-starved-others.md) | |
-| [A write could commit at the `Now` before it](bugs/bug-write-at-an-earlier-now.md) | |
-| [A backlog of transactions kept itself alive by its retries](bugs/bug-retries-of-a-backlog.md) | |
-| [A response that could never fit was made again for ever](bugs/bug-response-made-again-for-ever.md) | |
-| [Many scans of everything stopped all writes](fleet.md#scans-of-everything-stopped-all-writes) | |
-| [Journals' tails split for ever](fleet.md#journals-tails-split-for-ever) | |
-| [A small write was refused for room that its connection had been spared](bugs/bug-small-write-refused-for-spare-room.md) | |
-| [Ending a store forgot what its node had heard](bugs/bug-ending-a-store-forgot-its-hearsay.md) | |
-| [Repeats got "outcome unknown" for writes that no salvage had doubted](bugs/bug-doubt-spread.md) | |
-| [A thousand nodes collapsed under their own handshakes](handshakes.md) | |
-| [A burst of Locks, or of large writes, shut other callers out](bugs/bug-costly-shut-others-out.md) | |
-| [Two slow voters split their votes again and again](bugs/bug-slow-voters-split-their-votes.md) | |
-| [A relayed scan of a span that had become one range could be stale](crowded-ranges.md#recovery-counts-turns) | |
-
-## Found since ef3e152a
-
-Some of these were limits that the manual or the journal had admitted.
-
-| | left |
-| --- | --- |
-| [The Go client dropped options in silence](bugs/bug-options-dropped-in-silence.md) | |
-| [RequestStatus called a write that paid declined, and gave a decline no time](bugs/bug-status-of-a-branch.md) | |
-| [RequestStatus called half a span delete applied](bugs/bug-status-of-half-a-span-delete.md) | |
-| [A transfer's status was absent under one of its accounts](bugs/bug-status-under-the-wrong-key.md) | |
-| [A single write and a transaction were refused differently](bugs/bug-two-evaluators.md) | |
-| [Following backups kept pins from expiring, and history from being collected](bugs/bug-following-backups-stopped-upkeep.md) | |
-| [A backup to a seventeenth place dropped another place's pin](bugs/bug-new-place-dropped-a-pin.md) | |
-| [A backup with `--pin 0` was not always full](bugs/bug-nightly-backup-not-full.md) | |
-| [One more backup shortened a following backup's pin](bugs/bug-one-backup-shortened-a-pin.md) | |
-| [A restore dropped all the backup's policies if the new cluster had one](bugs/bug-one-policy-dropped-the-others.md) | |
-| [Two transactions had one span's lock, and the second's delete was dropped](bugs/bug-two-owners-of-a-span.md) | |
-| [The command dropped arguments in silence](bugs/bug-arguments-dropped-in-silence.md) | |
-| [The feed spelled text unlike an export](bugs/bug-feed-spelled-unlike-export.md) | |
-| [The runbook for a mistaken delete lost writes](bugs/bug-undelete-lost-writes.md) | |
-| [One write of two kinds crashed every replica, at each start](bugs/bug-mixed-write.md) | |
-| [Three calls of one certificate stopped all other transactions](bugs/bug-one-certificate-filled-the-coordinator.md) | |
-| [The answer of a branch that was not taken filled a node's memory](bugs/bug-untaken-branch-memory.md) | |
-| [An ended node sent clients to the old cluster, which took their writes](bugs/bug-ended-node-leads-clients-to-old-cluster.md) | |
-| [A salvage said that no write was missing up to a time that came after every lost one](bugs/bug-report-until-is-after-lost-writes.md) | |
-| [A salvage called a span sound although a survivor had heard its disks get further](bugs/bug-salvage-calls-old-disks-sound.md) | |
-| [The salvage of a stray copy ended the real cluster](bugs/bug-salvage-of-copy-ends-originals.md) | |
-| [A second salvage's report called a span sound that the first had doubted](bugs/bug-second-report-drops-the-doubt.md) | |
-| [A list of revoked certificates, saved in an ordinary way, let their holders back in](bugs/bug-revoked-list-misread.md) | |
-| [After a slip, `seam certs` reported success, and let the wrong people in or shut everyone out](bugs/bug-slips-of-seam-certs.md) | |
-| [A fast machine that served a range alone expired its request IDs early](bugs/bug-fast-machine-expired-request-ids.md) | |
-| [A replica that had missed a write called its timestamp the future](bugs/bug-replica-called-a-committed-time-the-future.md) | |
-| [Beside a single peer, a slow clock made old data seem recent](bugs/bug-slow-clock-aged-recent-reads.md) | |
-| [A node that had just woken said that an unused request ID might have been forgotten](bugs/bug-status-unknown-after-a-pause.md) | |
-| [A node that woke from a suspend was sure of the time at which it had slept](bugs/bug-suspended-node-was-sure-of-the-time.md) | |
-| [An upgrade left ranges in doubt if their first leader did not know the time](bugs/bug-upgrade-doubt-before-the-time-was-known.md) | |
-| [A backup counted in a folder that was not synced](bugs/bug-backup-folder-not-synced.md) | |
-| [A backup of request IDs never ended](bugs/bug-backup-of-request-ids-never-ends.md) | |
-| [A backup succeeded on top of a lost data file](bugs/bug-backup-on-a-lost-data-file.md) | |
-| [A node without the mount backed up to its own disk](bugs/bug-backup-to-one-nodes-own-disk.md) | |
-| [The backup of a busy key to S3 exhausted the memory of three nodes](bugs/bug-busy-key-exhausts-memory.md) | |
-| [Credentials for S3 that could not be used were called absent](bugs/bug-credentials-said-to-be-absent.md) | |
-| [A damaged full backup hid an older chain that was whole](bugs/bug-damaged-full-hides-a-chain.md) | |
-| [A following backup never caught up](bugs/bug-follow-never-catches-up.md) | |
-| [An interrupted prune made verify fail](bugs/bug-interrupted-prune-fails-verify.md) | |
-| [A restore refused the times that backup list printed](bugs/bug-listed-times-refused.md) | |
-| [A node that could not write to the place kept the job](bugs/bug-owner-without-the-place-keeps-the-job.md) | |
-| [A new cluster took over a lost cluster's place](bugs/bug-place-taken-over.md) | |
-| [A prune deleted the base of a backup that had just been confirmed](bugs/bug-prune-cuts-another-spellings-chain.md) | |
-| [A restore passed over a lost manifest](bugs/bug-restore-passes-over-a-lost-manifest.md) | |
-| [Eight seconds of trouble with S3 ended a backup](bugs/bug-s3-slowdown-ends-a-backup.md) | |
-| [A small node could never serve some legal requests](bugs/bug-legal-request-never-served.md) | |
-| [The examples denied a payment that was made](bugs/bug-example-denied-a-payment.md) | |
-| [A flag was taken for a request ID](bugs/bug-flag-taken-for-request-id.md) | |
-| [A key could pass for a line of seam events](bugs/bug-key-passed-for-an-event.md) | |
-| [A feed whose certificate was revoked went silent](bugs/bug-revoked-feed-was-silent.md) | |
-| [A split that was "unavailable" could still happen](bugs/bug-unavailable-split-happened.md) | |
-| [A burst of new watches was half canceled](bugs/bug-burst-of-watches.md) | |
-| [A request for progress was answered ahead of an acknowledged write](bugs/bug-progress-ahead-of-a-write.md) | |
-| [A watch of a range with no majority held up a client's other watches](bugs/bug-watch-behind-a-lost-range.md) | |
-| [A watch was confirmed at a revision long before its start](bugs/bug-watch-confirmed-too-early.md) | |
-| [Watches of one large revision kept knocking each other out](bugs/bug-watches-of-a-large-revision.md) | |
-| [A drained node stopped repair](bugs/bug-drain-stopped-repair.md) | |
-| [A missing `--log-dir` was made on the wrong disk](bugs/bug-missing-log-disk-was-made.md) | |
-| [A forced removal that was called off came back](bugs/bug-called-off-removal-came-back.md) | |
-| [An old copy that never served ousted the newest disk](bugs/bug-copy-ousted-the-newest-disk.md) | |
-| [An older copy passed the sync counter](bugs/bug-copy-passed-the-sync-counter.md) | |
-| [A command that only looks had a needed store set aside](bugs/bug-look-stopped-a-needed-store.md) | |
-| [Nodes that came back at new addresses were kept out](bugs/bug-moved-nodes-were-kept-out.md) | |
-| [An empty node at a founder's address freed a promise](bugs/bug-promise-freed-by-address.md) | |
-| [A node was ready before it was refilled](bugs/bug-ready-before-the-refill.md) | |
-| [Images of a cluster's first two nodes served old data](bugs/bug-two-node-images-served.md) | |
-| [A forced removal took the new store](bugs/bug-forced-removal-took-the-new-store.md) | |
-| [An upgrade began with a node down](bugs/bug-upgrade-began-with-a-node-down.md) | |
-| [A salvage without the first range dropped the settings and policies in silence](bugs/bug-lost-first-range-drops-settings.md) | |
-| [One bad page cost a salvage a whole range](bugs/bug-one-bad-page-empties-a-salvaged-range.md) | |
-| [A salvage could lend a log to a node that would not apply it](bugs/bug-log-lent-to-an-old-node.md) | |
-| [Backups kept a wrong value after its replica was mended](bugs/bug-backups-keep-a-mended-wrong-value.md) | |
-| [Backups kept a wrong value after its replica was replaced unchecked](bugs/bug-backups-keep-a-replaced-wrong-value.md) | |
-| [After a salvage, a record answered for keys that another range had lost](bugs/bug-record-answered-for-lost-keys.md) | |
-| [Copies of a cluster added their old state to its backups](bugs/bug-copies-back-up-to-the-real-place.md) | |
-| [One wrong clock pruned all backups but the last](bugs/bug-prune-by-a-wrong-clock.md) | |
-| [A new mount never cured the backups](bugs/bug-remount-never-cures-backups.md) | |
-| [Revisions did not survive a double](bugs/bug-revision-in-a-double.md) | `revision-in-a-double` |
-| [etcd's count stopped 1,000 keys past the limit](bugs/bug-etcd-count-stops-early.md) | |
-| [A Txn's events came in the order of their keys](bugs/bug-etcd-event-order.md) | |
-| [etcd's health check failed with a prefix](bugs/bug-etcd-health-with-prefix.md) | |
-| [A Txn on one key could not nest nine deletes](bugs/bug-etcd-nine-nested.md) | |
-| [An import took a scan's escapes for text](bugs/bug-import-garbles-a-scan.md) | |
-| [A span delete that was refused deleted a part of its span](bugs/bug-refused-span-delete-deleted.md) | |
-| [`seam check` reported a problem in a salvaged cluster that was not yet open](bugs/bug-check-failed-before-open.md) | |
-| [A node that had missed a restore said that its keys had not existed](bugs/bug-empty-node-denied-a-restore.md) | |
-| [A restored cluster gave out timestamps that the old one had used](bugs/bug-feed-resumed-across-a-restore.md) | |
-| [A restored cluster repeated a refusal from after its time](bugs/bug-refusal-from-the-lost-future.md) | |
-| [A restore counted a time ago by the operator's clock](bugs/bug-restore-ago-by-the-wrong-clock.md) | |
-| [A restore to an earlier time had later settings and policies](bugs/bug-restore-took-later-settings.md) | |
-| [One node's hung mount held up a restore for good](bugs/bug-restore-waited-for-a-hung-mount.md) | |
-| [A node that was cut off held up a restore for a minute](bugs/bug-restore-waited-for-a-cut-off-node.md) | |
-| [A call of several requests ran past `Config.Timeout`](bugs/bug-timeout-of-each-request.md) | |
-| [The audit trail could miss or misstate a span delete](bugs/bug-audit-missed-span-deletes.md) | |
-| [The packs of a busy range were in no share of a node's memory](bugs/bug-large-packs.md) | |
-| [A snapshot of a long key took more memory than the node had](bugs/bug-long-key-snapshot-memory.md) | |
-| [An archival never ended if its span took over six seconds to read](bugs/bug-archival-never-ended.md) | |
-| [A write that gave no birth could apply again, however late it came](bugs/bug-birthless-write.md) | |
-| [A replica applied an entry that it knew to be damaged](bugs/bug-damaged-entry-was-applied.md) | |
-| [A current scan could starve for good on three nodes](bugs/bug-starved-scans.md) | |
-| [Seam had seen that replicas differed, or had not compared a copy, and went on](bugs/bug-wrong-replica-served-on.md) | `wrong-replica-serves`, `wrong-replica-refills-others` |
-| [A span delete took the ID of a write that had spilled](bugs/bug-span-delete-took-a-spilled-id.md) | |
-| [A forced removal went by members that the log had changed](bugs/bug-forced-removal-on-stale-members.md) | |
-| [A table from a copy of the same store could pass for its own](bugs/bug-table-of-a-copy.md) | `table-of-a-copy` |
-| [A range needs one zone while it changes between three and five replicas](bugs/bug-zone-lost-while-replicas-change.md) | |
-| [Commands failed through forwarded ports](bugs/bug-commands-fail-through-forwarded-ports.md) | |
-| [The backups of copies that wrote first were restored as the real ones](bugs/bug-copy-writes-first.md) | `copy-writes-first` |
-| [No first backup could be made through a node without the mount](bugs/bug-first-endpoint-lacks-the-mount.md) | |
-| [A following backup went with a link that an earlier backup had used](bugs/bug-follow-goes-by-another-name.md) | |
-| [An S3 place that hung stalled the backups to another](bugs/bug-hung-s3-place-stalls-another.md) | |
-| [A backup never returned once a follower's place had been moved aside](bugs/bug-rotated-under-a-follower.md) | |
-| [A backup outwaited its five minutes when S3 refused only its data](bugs/bug-s3-busy-for-data.md) | |
-| [Readers that had stopped reading kept healthy ones from their feeds](bugs/bug-stalled-readers-starved-the-rest.md) | |
-| [Two jobs in one place took each other for copies of the cluster](bugs/bug-two-old-jobs-of-one-place.md) | |
-| [An audit entry was lost with its node's disk](bugs/bug-audit-entry-lost-with-a-disk.md) | |
-| [The audit trail merged actions, named a repeater, and lacked compactions](bugs/bug-audit-merged-actions.md) | |
-| [A following backup stood still while nodes restarted in turn](bugs/bug-backup-stood-still-through-restarts.md) | |
-| [One client's transactions stopped a range for good](bugs/bug-batch-outgrew-its-limit.md) | |
-| [A copy that only waited made the newest disk seem old](bugs/bug-copy-outran-the-newest-disk.md) | |
-| [Crowded scans and transactions starved each other](bugs/bug-crowded-scans-and-transactions.md) | |
-| [A crowd that deleted one prefix through etcd got `Unavailable`](bugs/bug-deletes-of-one-prefix.md) | |
-| [A read found half of what an etcd `DeleteRange` deleted](bugs/bug-etcd-delete-halves-a-txn.md) | |
-| [A `Txn` cannot put a key that it also deletes by an open span](bugs/bug-etcd-wipe-and-put.md) | |
-| [A transaction on healthy keys waits for the range of its request ID](bugs/bug-id-in-a-lost-range.md) | |
-| [A transaction with no request ID is held to the bound for those that have one](bugs/bug-large-puts-beside-large-reads.md) | |
-| [A limited certificate's slow scan never got through](bugs/bug-limited-scans-starved.md) | |
-| [A transaction that read a span for over three seconds was begun again](bugs/bug-long-survey-begun-again.md) | |
-| [A full range refused an archival that had a request ID](bugs/bug-named-archival-on-a-full-disk.md) | |
-| [Records that made no sense had a store set aside](bugs/bug-nonsense-condemned-a-store.md) | |
-| [etcd deletes of spans that overlap went one at a time](bugs/bug-overlapping-etcd-deletes.md) | |
-| [A paused owner recorded a fork where there was no copy](bugs/bug-pause-forked-a-place.md) | |
-| [A certificate with a prefix is told that another's transfer is absent](bugs/bug-prefix-client-is-told-absent.md) | |
-| [A prune deleted what a running restore needed](bugs/bug-prune-beside-a-restore.md) | |
-| [A queue of transactions with spans kept transfers out](bugs/bug-queue-for-a-span.md) | |
-| [At three times the peak, reads crowded out writes](bugs/bug-reads-crowded-out-writes.md) | |
-| [A refused start gave up an engine's log that was only mislaid](bugs/bug-refused-open-gave-up-a-mislaid-log.md) | |
-| [A test's remount brought back the failed file system](bugs/bug-remount-kept-the-failed-file-system.md) | |
-| [Near its peak, a restart overloads the ledger](bugs/bug-restart-near-the-peak.md) | `restart-near-the-peak` |
-| [After a pause, a transaction got a revision that a double prints wrongly](bugs/bug-revision-after-a-pause.md) | |
-| [After a salvage, a busy key's request IDs lost their answers](bugs/bug-salvage-hid-spilled-answers.md) | |
-| [A salvage replayed a long log for each of many splits](bugs/bug-salvage-of-many-splits.md) | |
-| [A lone survivor refuses etcd's serializable reads](bugs/bug-serializable-on-a-survivor.md) | |
-| [A leader that was out of date ended a restore](bugs/bug-stale-leader-ended-a-restore.md) | |
-| [Stalled calls of `RangeStream` kept other large reads waiting](bugs/bug-stalled-range-streams.md) | |
-| [A cluster that had lost one of three nodes was called healthy](bugs/bug-two-replicas-called-healthy.md) | |
-| [No restore of a prefix undid a delete that went range by range](bugs/bug-undelete-from-a-backup.md) | |
-| [An upgrade called a ready node down](bugs/bug-upgrade-refused-after-ready.md) | |
-| [A node of a used cluster missed a restore, and denied its keys](bugs/bug-used-node-missed-a-restore.md) | |
-| [A watch that started by the clock could miss a write](bugs/bug-watch-starts-by-the-clock.md) | |
-| [A payment with the header `X-Idempotency-Key` was made twice](bugs/bug-x-idempotency-key.md) | |
-| [An administrator's action went ahead though no other node had its entry](bugs/bug-action-without-its-entry.md) | |
-| [The audit trail was given without its latest entries](bugs/bug-audit-entry-comes-late.md) | |
-| [After a pause, a batch gave up on a transaction that had applied](bugs/bug-batch-gave-away-a-doubtful-share.md) | |
-| [A salvage vouched for old copies once their stores had broken](bugs/bug-broken-stores-gave-no-evidence.md) | |
-| [Transactions stayed with a coordinator that was cut off](bugs/bug-coordinator-on-the-small-side.md) | |
-| [A damaged store was replaced late if its node also moved](bugs/bug-damaged-store-replaced-late.md) | |
-| [An etcd client stays with a slow node](bugs/bug-etcd-client-stays-with-slow-node.md) | |
-| [A `Txn` could not delete by an open span a key that it had just put](bugs/bug-etcd-put-and-wipe.md) | |
-| [The fourth node of five was never ready](bugs/bug-fourth-of-five-is-never-ready.md) | |
-| [A full range waits if its writes in flight pass the leeway](bugs/bug-full-range-waits-for-writes.md) | `full-range-waits-for-writes` |
-| [A coordinator chose a home whose followers could store nothing](bugs/bug-home-with-useless-followers.md) | |
-| [An answer over HTTP was dropped after a minute](bugs/bug-http-answer-lost-after-a-minute.md) | |
-| [Overload through HTTP and gRPC was not counted](bugs/bug-http-overload-was-not-counted.md) | |
-| [A flood of large puts or gets took a node past `node.memory`](bugs/bug-large-puts-outran-the-collector.md) | |
-| [A lock held up the watches of other keys](bugs/bug-lock-stalls-watches-of-other-keys.md) | |
-| [New watches of a lost range delayed all others](bugs/bug-lost-range-delays-new-watches.md) | |
-| [Calls that waited for a lost range kept an idle node shedding](bugs/bug-lost-range-sheds-healthy-calls.md) | |
-| [A few writes that waited took all the room for answers](bugs/bug-lost-range-takes-the-room.md) | |
-| [Span deletes and long scans took memory on top of `node.memory`](bugs/bug-memory-outside-the-plan.md) | `memory-outside-the-plan` |
-| [A new backup job accepted what copies of the cluster had written](bugs/bug-new-job-accepted-a-copy.md) | |
-| [Old images took over a place that had been pruned](bugs/bug-old-images-took-a-pruned-place.md) | |
-| [A cluster's only node exited on damage, so it could not be salvaged](bugs/bug-only-node-could-not-be-salvaged.md) | |
-| [A page lost its timeout to the retries for another](bugs/bug-pages-shared-their-retries.md) | |
-| [A node that was paused while it wrote its files hung the salvage](bugs/bug-paused-node-hung-a-salvage.md) | |
-| [A prune makes a restore fail that cannot write to the place](bugs/bug-prune-beside-a-read-only-restore.md) | `prune-beside-a-read-only-restore` |
-| [A put that was in flight as the disks filled stopped its range](bugs/bug-put-in-flight-stopped-a-full-range.md) | |
-| [A record vouched for parts that were lost](bugs/bug-record-before-a-lost-part.md) | |
-| [Calls to healthy ranges were refused just after a range was lost](bugs/bug-refusals-after-a-lost-range.md) | |
-| [With five replicas, the removal of a node that came back waited for ever](bugs/bug-removal-of-one-of-five-waits.md) | |
-| [The removal of a node that came back waited for ever, with no reason](bugs/bug-remove-of-a-node-that-was-paused.md) | |
-| [The salvage of a copy could end an original whose store was broken](bugs/bug-salvage-ended-a-broken-original.md) | |
-| [A salvage that was repeated after a store was mended gave the old result](bugs/bug-salvage-ignored-a-mended-store.md) | |
-| [A salvage loses the writes that no surviving store can read](bugs/bug-salvage-of-damaged-stores.md) | `salvage-of-damaged-stores` |
-| [A scan of crowded ranges rested before every turn](bugs/bug-scans-rested-before-every-turn.md) | |
-| [Two jobs of one slow place recorded a fork where there was no copy](bugs/bug-slow-alias-forked-a-place.md) | |
-| [A node that catches up on a busy machine takes itself for hung](bugs/bug-slow-node-took-itself-for-hung.md) | |
-| [In a crowd of span transactions, some waited for as long as it lasted](bugs/bug-span-deletes-starved.md) | |
-| [A crowd of repeats ran out of time](bugs/bug-status-crowd.md) | |
-| [The Go client took a slow frame for silence](bugs/bug-thin-link.md) | |
-| [A transaction that read too much was called invalid, but used up its ID](bugs/bug-too-large-uses-up-its-id.md) | |
-| [A copy of a folder that could not open joined the real cluster](bugs/bug-torn-copy-joined-its-original.md) | |
-| [An `init` that got no answer could lose its audit entry](bugs/bug-unanswered-init-loses-its-entry.md) | |
-| [Watches stayed silent on the small side of a partition](bugs/bug-watch-stays-on-a-cut-off-node.md) | |
-| [A watch through the larger side waited for a range on the smaller side](bugs/bug-watch-waits-on-the-larger-side.md) | |
-| [Fast writes make each snapshot come too late](bugs/bug-writes-outrun-a-snapshot.md) | `writes-outrun-a-snapshot` |
-| [One wrong follower had its range disputed as that grew to five](bugs/bug-wrong-follower-stopped-a-growing-range.md) | |
-| [A restore missed a rival that was not the next manifest](bugs/drill-place-synced-back.md) | `copy-writes-first` |
-| [A drill's backup left no fork once the cluster had forgotten any author](bugs/fork-after-400-backups.md) | |
-| [A job that took a stopped job's name recorded a false fork](bugs/moved-place-with-a-link.md) | |
-| [A job that lost a race takes its own manifest for a copy's](bugs/own-manifest-after-a-race.md) | |
-| [Deleted data could keep its space after a restart](bugs/space-stays-after-a-restart.md) | |
-| [A stop hid what a drill of ef3e152a had written](bugs/upgrade-drill-then-stop.md) | |
-| [Images from before the first backup took over ef3e152a's backups](bugs/upgrade-images-older-than-the-job.md) | |
-| [A backup that ef3e152a wrote through a link can pass for a copy's](bugs/upgrade-link-moved-on.md) | open |
-| [A bad last page of every log passed for a torn write](bugs/bug-bad-last-page.md) | `tail-lost-with-its-mark` |
-| [A lone node that has reopened once did not reopen for a mended page](bugs/bug-lone-reopens-once.md) | |
-| [A salvage drops the keys behind a bad page that parity could rebuild](bugs/bug-salvage-ignores-parity.md) | |
-| [Span deletes of hundreds of callers left no audit entries](bugs/audit-drops-callers.md) | |
-| [After thousands of splits, a merge left no audit entry](bugs/audit-drops-range-changes.md) | |
-| [A follower counted as caught up just after its return](bugs/bug-caught-up-by-an-old-check.md) | |
-| [A range forgot the check that `seam check` had asked for](bugs/bug-check-forgotten.md) | |
-| [A clock that jumps past the certificates' expiry shuts its node out](bugs/bug-clock-past-the-certificates.md) | |
-| [A coordinator that could not call its peers kept its locks for six seconds](bugs/bug-coordinator-that-cannot-dial.md) | |
-| [A crowd of watches hung at a large revision](bugs/bug-crowd-at-a-large-revision.md) | |
-| [After a reboot, a range needed a replica that it would not refill](bugs/bug-dispute-behind-reboot.md) | `dispute-behind-reboot` |
-| [An empty `--endpoints` sent a command to another cluster](bugs/bug-empty-endpoints-go-elsewhere.md) | |
-| [In a crowd of scans, few transfers through the etcd API succeed](bugs/bug-etcd-transfers-beside-scans.md) | `etcd-transfers-beside-scans` |
-| [One clock that was set back let an expired certificate in](bugs/bug-expired-certificate-gets-in.md) | |
-| [A salvage of old disks did not report a loss](bugs/bug-salvage-of-old-disks-missed-a-loss.md) | all of it |
-| [A node that started with its clock behind kept an expired certificate's connection](bugs/bug-expired-gets-in-at-start.md) | `expired-gets-in-at-start` |
-| [An import changed half a surrogate pair into U+FFFD](bugs/bug-half-a-surrogate-pair.md) | |
-| [Of two values for one flag, the last won in silence](bugs/bug-last-of-two-flags.md) | |
-| [A client with a prefix could misstate any feed's lag](bugs/bug-lag-of-anothers-feed.md) | |
-| [A large revision that failed could leave idle watches compacted](bugs/bug-large-revision-compacted-idle-watches.md) | |
-| [libcurl paid twice](bugs/bug-libcurl-paid-twice.md) | |
-| [A cluster's only node does not serve from a copy of its folder](bugs/bug-lone-node-moved-waits.md) | `lone-node-moved-waits` |
-| [No repeat finished a wide span delete with a request ID](bugs/bug-named-span-delete-never-ends.md) | |
-| [A left half waits for a right half that has lost its majority](bugs/bug-neighbor-waits-for-lost-range.md) | `neighbor-waits-for-lost-range` |
-| [A new leader undid a change of the number of replicas](bugs/bug-new-leader-undid-a-setting.md) | |
-| [A halted replica stayed, and a senseless record ended its node](bugs/bug-nonsense-needed-an-operator.md) | |
-| [A wrong leader that was elected again overwrote the replica that had contradicted it](bugs/bug-objection-forgotten.md) | `dispute-behind-reboot`, `wrong-replica-serves` |
-| [A wrong leader overwrote the replica that had contradicted it](bugs/bug-objector-overwritten.md) | `dispute-behind-reboot` |
-| [An upgraded node was ready while it withheld a range](bugs/bug-ready-with-a-stalled-comparison.md) | |
-| [A range that was slow to read held a damaged store for ever](bugs/bug-slow-range-held-a-store.md) | |
-| [Old images went on serving, since their ranges had different leaders](bugs/bug-old-copies-in-two-quorums.md) | `two-restores-in-power-cuts` |
-| [An answered transaction's pause was written in a race](bugs/bug-pause-of-an-answered-transaction.md) | |
-| [Asking about a large span delete stopped one node after another](bugs/bug-proof-of-an-archival-stopped-nodes.md) | |
-| [A long queue of spans stopped the coordinator](bugs/bug-queue-of-spans-was-quadratic.md) | |
-| [A node that restarted on the small side of a partition was ready](bugs/bug-ready-on-the-small-side.md) | |
-| [A connection's reader went on after it was relieved](bugs/bug-relieved-reader-read-on.md) | |
-| [A store was set aside though its damaged peers could not read its keys](bugs/bug-set-aside-beside-damaged-peers.md) | |
-| [Slow watchers kept every turn at a large revision](bugs/bug-slow-watchers-hold-the-turns.md) | `slow-watchers-hold-the-turns` |
-| [Progress just before a large revision was printed as that revision](bugs/bug-progress-rounded-up.md) | |
-| [Java's `HttpURLConnection` and wget paid twice](bugs/bug-java-and-wget-paid-twice.md) | under another `User-Agent` |
-| [The trail lacked a drain after a restart, and the logs lacked `check removal`](bugs/bug-drain-after-a-restart-unaudited.md) | |
-| [Repeats by new clients do not finish a wide span delete](bugs/bug-span-delete-by-new-clients.md) | `span-delete-by-new-clients` |
-| [Spans that ended in a lost range held up its healthy neighbor](bugs/bug-span-into-a-lost-range.md) | |
-| [A slow voter fell behind a range that kept splitting](bugs/bug-splits-outrun-a-slow-voter.md) | |
-| [An old vote on the time shut peers out for good](bugs/bug-stale-time-shuts-peers-out.md) | |
-| [The status of a restored transaction failed until an upgrade](bugs/bug-status-at-version-2.md) | |
-| [The survivors of a range refuse recent reads after a second](bugs/bug-survivor-refuses-recent-reads.md) | `survivor-refuses-recent-reads` |
-| [Two disks that were put back in separate power cuts stop the cluster](bugs/bug-two-restores-in-power-cuts.md) | `two-restores-in-power-cuts` |
-| [A voter with no room for a snapshot, and nowhere to go, stays behind](bugs/bug-voter-without-room-stays-behind.md) | `voter-without-room-stays-behind` |
-| [Span deletes and scans waited longer for locks than they had for holds](bugs/bug-waits-that-came-with-locks.md) | |
-| [An etcd watch ended as compacted, though it had kept up](bugs/bug-watch-falsely-compacted.md) | |
-| [A manifest that a restore does not need could fail it](bugs/distant-manifest-fails-a-restore.md) | |
-| [An action that failed halfway had no audit entry](bugs/failed-action-loses-its-entry.md) | |
-| [A restore's hold could land after its release](bugs/hold-after-its-release.md) | |
-| [The restore of a prefix ignored a signal while its hold was being written](bugs/hold-ignores-signal.md) | |
-| [A hold that reached S3 late outlasted its restore](bugs/late-hold.md) | |
-| [A refused removal was in the audit trail as a removal](bugs/refused-removal-looks-done.md) | |
-| [A repeat paid twice after a restore into a cluster that had forgotten a request ID](bugs/restore-longer-keep.md) | |
-| [A restore dropped audit entries that its cluster still had](bugs/restored-trail-drops-entries.md) | |
-| [An answer of S3 that broke off was not asked for again](bugs/s3-answer-breaks-off.md) | |
-| [A listing that stalled hung its command for good](bugs/s3-listing-stalls.md) | |
-| [A salvage could list a hole where parity had left none](bugs/salvage-shared-a-failed-opening.md) | |
-| [A standby refused a backup whose request IDs had all expired](bugs/standby-refuses-expired-ids.md) | |
-| [Hourly backups to dated places forked a nightly one](bugs/two-schedules-fork.md) | |
-| [An audit entry that no disk had saved passed for safe](bugs/unsaved-entry-counts-as-a-copy.md) | |
-| [A refused backup left no fork, though a drill had written to the place](bugs/upgrade-drill-in-a-stopped-place.md) | |
-| [A following job that lacked proof ended for good](bugs/upgrade-during-first-full.md) | `upgrade-link-moved-on` |
-| [A waiting drill took the place that the real cluster had adopted](bugs/adopt-lets-drill-in.md) | |
-| [A cluster took the backups of its own stopped job for a copy's](bugs/upgrade-moved-place.md) | |
-| [A rehearsal of the upgrade took over ef3e152a's backups after a stop](bugs/upgrade-rehearsal-takes-the-place.md) | |
-| [A drill that ran ef3e152a before its upgrade took over the real place](bugs/upgrade-rehearsal-with-own-mount.md) | |
-| [A forced removal's steps acted before their audit entries were saved](bugs/write-off-before-its-entry.md) | |
-| [A write-off could outlast its only audit entry](bugs/write-off-on-one-disk.md) | |
-| [Stores that a passing disk error had stopped waited for a restart](bugs/held-store-never-looked-again.md) | |
-| [Span deletes of new callers are refused while the first range is away](bugs/audit-backlog-refuses-callers.md) | `audit-backlog-refuses-callers` |

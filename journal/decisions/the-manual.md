@@ -1,0 +1,33 @@
+# The manual
+
+## The problem
+
+A trial as a payments team could not find a tutorial, advice on keys, or what to do for a given symptom. Two thirds of the README's 2,967 words were limits and known issues, and the trial quoted five sentences that it could not understand.
+The guides had 61,000 words, and the glossary had over a hundred terms. Each fix had added a sentence beside the last, so the rare case took as much room as the usual one: the four rules on snapshots had less than half the words of R22.
+
+## The options
+
+| option | outcome |
+| --- | --- |
+| Say the same in fewer words. | Earlier edits had done that, and it is what made the sentences unreadable. |
+| Say less, and move the rest here. | Chosen. The guides have about 30,000 words, and the README under 900. |
+| Put the guides in folders by audience. | Not done. Error messages and help texts name the files, and an index gives the same order. |
+| Generate a page for each command with cobra's `doc` package. | Not tried. It would repeat the six common flags on over forty pages, and `--help` has the same text. One generated table lists the commands. |
+
+[The design in detail](design-details.md), [the steps that cannot be undone](irreversible-steps.md), [the list of promises](../reviews/promise-list.md) and [the runs under faults](../runs/resilience.md) were parts of the manual.
+
+## Words
+
+In the guides, *witness* is now only the voter that confirms a read, *seal* is only a scan's step, *vote* is only Raft's, *history* is only old versions, and *backup* is only what `seam backup` writes.
+A folder that was put back is an *old disk*. *Vouch* is gone, and *recovery* is left only for what the first release did, and as the name of one check. **The code and some of its messages still use the other meanings.**
+
+## The tutorial's test
+
+It runs the page's commands in one bash, against two clusters on free ports. It waits only for the output of commands, and has no sleep.
+
+- A feed never ends, so the page pipes it into `grep -m 2`. The feed starts from a pin, so neither a slow reader nor a slow machine can outlast the history.
+- Each timestamp on the page must stand for one real timestamp throughout. That checks that a repeat, even in the restored cluster, gets the first answer.
+- The JSON library puts a space after commas in some builds and not in others, so the test allows both.
+- Statements need a transaction, which the `seam` command cannot send. So the page uses curl, and the test is skipped where there is none. CI installs it.
+
+On two shared cores it passed 20 runs in a row, at about 6 s each. It also passed 60 with five running at once, and 3 under the race detector. It failed, as it should, when one balance on the page was changed.
