@@ -73,6 +73,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [own-raft](decisions/own-raft.md) | Why does Seam implement Raft itself? |
 | [frames](decisions/frames.md) | How do thousands of ranges share one frame, one acknowledgement and one notice for each peer? |
 | [many-ranges](decisions/many-ranges.md) | What does a write cost among thousands of ranges, and what made its tail long there? |
+| [logs-for-an-absent-follower](decisions/logs-for-an-absent-follower.md) | How much of a log should be kept for a follower that is away? |
 | [raft-log](decisions/raft-log.md) | Shared segment files for the logs, or Pebble? |
 | [version-layout](decisions/version-layout.md) | How are versions stored, and found? |
 | [engine-tuning](decisions/engine-tuning.md) | Where did Pebble stall? |

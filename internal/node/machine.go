@@ -5,9 +5,12 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
+
+	"github.com/seamkv/seam/internal/base/settings"
 )
 
 // FitToMachine lowers node.memory to suit the machine's RAM and the limit of the process's container.
+// The default of log.max-bytes follows it down.
 func (c *Config) FitToMachine() { c.fitToMemory(memlimit.FromSystem, memlimit.FromCgroup) }
 
 // fitToMemory leaves a quarter of the least limit for the kernel's buffers, which count against it too.
@@ -22,5 +25,9 @@ func (c *Config) fitToMemory(limits ...memlimit.Provider) {
 		c.Logger.Warn("lowered node.memory to three quarters of what the machine or container has",
 			"from", humanize.IBytes(uint64(c.Settings.NodeMemory)), "to", humanize.IBytes(most))
 		c.Settings.NodeMemory = int64(most)
+	}
+	// Each entry that is kept for a follower takes 16 bytes of memory, however small the node is.
+	if _, given := settings.Lookup(c.Settings.Given(), "log.max-bytes"); !given {
+		c.Settings.LogMaxBytes = min(c.Settings.LogMaxBytes, 2*c.Settings.NodeMemory)
 	}
 }

@@ -29,3 +29,17 @@ func TestMemoryFitsTheMachineAndTheContainer(t *testing.T) {
 		}
 	}
 }
+
+func TestDefaultRoomForLogsFollowsASmallMemory(t *testing.T) {
+	for set, want := range map[string]int64{
+		"":                                      3 << 30,
+		"node.memory=512MiB":                    1 << 30,
+		"node.memory=512MiB log.max-bytes=4GiB": 4 << 30,
+	} {
+		given, err := settings.Parse(strings.Fields(set))
+		cfg := Config{Settings: given, Logger: slog.New(slog.DiscardHandler)}
+		if cfg.fitToMemory(memlimit.Limit(2 << 30)); err != nil || cfg.Settings.LogMaxBytes != want {
+			t.Errorf("with %q in a container of 2 GiB, log.max-bytes is %d, want %d (error: %v)", set, cfg.Settings.LogMaxBytes, want, err)
+		}
+	}
+}

@@ -42,8 +42,8 @@ func Default() Settings {
 		RangeSplitLoad:  20_000,
 		RangeColdLoad:   250,
 		RangeCheckEvery: time.Hour,
-		LogMaxEntries:   50_000,
-		LogMaxBytes:     2 << 30,
+		LogMaxEntries:   250_000, // about as large as the snapshot of a full range
+		LogMaxBytes:     4 << 30,
 		HistoryKeep:     2 * time.Minute,
 		RequestKeep:     24 * time.Hour,
 		RequestMaxBytes: 256 << 20,
