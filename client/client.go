@@ -14,7 +14,7 @@ const (
 	MaxValueSize = impl.MaxValueSize
 )
 
-// Config says how to reach a cluster. Only Endpoints is required.
+// Config says how to reach a cluster. It needs Endpoints, and either TLS or Insecure.
 //
 //	struct {
 //		// Endpoints are the host:port addresses of some nodes. One that answers is
@@ -29,13 +29,12 @@ const (
 //		// of the addresses: it rules out paying into that one. No gain was measured (journal/bugs/earlier.md, "A new client paid
 //		// into another cluster").
 //		Cluster string
-//		// TLS secures every connection. If nil, connections are in plain text. If it has
-//		// VerifyConnection, that is also called for each open connection every two seconds, and an
-//		// error closes the connection.
-//		//
-//		// It gains encryption and a role, and is off by default as it needs certificates. Set it for nodes that run with
-//		// --certs (journal/decisions/access.md). In one run its cost was lost in the noise (journal/runs/earlier-figures.md).
+//		// TLS secures every connection, and [LoadTLS] makes one from a folder of certificates. If it has VerifyConnection,
+//		// that is also called for each open connection every two seconds, and an error closes the connection.
 //		TLS *tls.Config
+//		// Insecure allows plain text, for nodes that run with --insecure. So does SEAM_INSECURE=1 in the
+//		// environment. Neither has any effect if TLS is set.
+//		Insecure bool
 //		// Zone makes follower reads prefer the replicas in that zone.
 //		//
 //		// That spares them the way to another zone. It is off by default, as a client cannot tell where it runs. Set it if

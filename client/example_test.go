@@ -12,7 +12,7 @@ import (
 
 func Example() {
 	ctx := context.Background()
-	c, err := client.New(client.Config{Endpoints: endpoints()})
+	c, err := client.New(client.Config{Endpoints: endpoints(), Insecure: true})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -36,4 +36,6 @@ func startExampleNode() []string {
 	return cluster.Endpoints()
 }
 
-func connect() *client.Client { return must(client.New(client.Config{Endpoints: endpoints()})) }
+func connect() *client.Client {
+	return must(client.New(client.Config{Endpoints: endpoints(), Insecure: true}))
+}

@@ -243,7 +243,7 @@ func TestInterruptedRestoreGoesOnOnlyAtItsOwnTime(t *testing.T) {
 	must(t, err)
 	image, err := backup.Find(t.Context(), bucket, 0)
 	must(t, err)
-	db, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(t, err)
 	defer db.Close()
 	if _, err := restore.Run(t.Context(), restore.Config{Manifest: image.Outline(), Send: (*impl.Client)(db).AskLeader, Files: unloadable{image}}); !errors.Is(err, io.ErrClosedPipe) {

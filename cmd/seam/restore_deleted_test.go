@@ -13,7 +13,7 @@ import (
 func TestOneRestoreUndoesADeleteBesideWriters(t *testing.T) {
 	t.Parallel()
 	cluster, s := startCluster(t, local.Config{Nodes: 1})
-	c, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
 	must(t, err)
 	defer c.Close()
 	place := t.TempDir()

@@ -14,7 +14,7 @@ import (
 func TestSpilledRequestKeepsItsAnswerThroughADoubt(t *testing.T) {
 	t.Parallel()
 	connect := func(c *local.Cluster) *client.Client {
-		kv, err := client.New(client.Config{Endpoints: c.Endpoints()})
+		kv, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 		must(t, err)
 		t.Cleanup(func() { kv.Close() })
 		return kv

@@ -50,7 +50,7 @@ func (s shell) restore(from string, flags ...string) (r restoreResult) {
 // refusesApplications requires that each API says why, with an error that invites a retry.
 func refusesApplications(t *testing.T, n *local.Node, why string) {
 	t.Helper()
-	c, err := client.New(client.Config{Endpoints: []string{n.Addr}})
+	c, err := client.New(client.Config{Endpoints: []string{n.Addr}, Insecure: true})
 	must(t, err)
 	defer c.Close()
 	_, get := c.Get(t.Context(), []byte("a"))
@@ -132,7 +132,7 @@ func TestRestoreOfASalvage(t *testing.T) {
 		trail := s.ok("audit")
 		return strings.Contains(trail, " restore ") && strings.Contains(trail, " open ")
 	})
-	app, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	app, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(t, err)
 	defer app.Close()
 	for key, want := range map[string]string{"a": "-73", "g": "corrected", "n": "5", "z": "73"} {
@@ -216,7 +216,7 @@ func TestLoadThatAnotherRestoreHasOvertakenSucceedsAndChangesNothing(t *testing.
 	must(t, err)
 	image, err := backup.Find(t.Context(), bucket, 0)
 	must(t, err)
-	db, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(t, err)
 	defer db.Close()
 	slower := restore.Loader{Image: image, Backup: image.Outline().ID(), Send: (*impl.Client)(db).AskLeader}

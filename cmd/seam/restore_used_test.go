@@ -27,7 +27,7 @@ func TestRestoreIntoAUsedClusterNeedsEveryNode(t *testing.T) {
 	s.check()
 	s.restore(dir)
 	s.prints("old\n", "get", "000/000000")
-	kv, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	kv, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(t, err)
 	defer kv.Close()
 	records, err := kv.System(t.Context(), &seampb.SystemOp{Prefixes: []string{system.RestoredKey}})

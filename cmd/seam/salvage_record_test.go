@@ -58,7 +58,7 @@ type payer struct {
 }
 
 func newPayer(c *local.Cluster, s shell) *payer {
-	app, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	app, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(s.T, err)
 	p := &payer{shell: s, nodes: c.Nodes(), client: app, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}}
 	s.Cleanup(func() { app.Close() })

@@ -239,7 +239,7 @@ func TestOriginalsThatReturnBesideARestoredClusterAnswerNoneOfItsClients(t *test
 	restored, fresh := startCluster(t, local.Config{Nodes: 1})
 	fresh.restore(dir)
 	fresh.ok("open")
-	db, err := client.New(client.Config{Endpoints: restored.Endpoints()})
+	db, err := client.New(client.Config{Endpoints: restored.Endpoints(), Insecure: true})
 	must(t, err)
 	defer db.Close()
 	_, err = db.Put(t.Context(), []byte("g"), []byte("new"))
@@ -353,7 +353,7 @@ func TestNoRecordAnswersForKeysThatAnotherRangeMayHaveLost(t *testing.T) {
 	c, restored := startCluster(t, local.Config{Nodes: 1})
 	restored.restore(dir)
 	restored.ok("open")
-	app, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	app, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(t, err)
 	defer app.Close()
 	expect := func(key, id string, want client.RequestState) {

@@ -11,7 +11,7 @@ import (
 // Each node has answered the read before all are killed. Each then returns alone.
 func TestLoneSurvivorReadsUpToTheLastWriteAfterARestart(t *testing.T) {
 	cluster, _ := startCluster(t, local.Config{Nodes: 3})
-	c, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
 	must(t, err)
 	defer c.Close()
 	put, err := c.Put(t.Context(), []byte("k"), []byte("v"))

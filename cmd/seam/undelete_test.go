@@ -36,7 +36,7 @@ func TestDelRangeHasOneTimestamp(t *testing.T) {
 func TestRunbookUndoesADeleteBesideWriters(t *testing.T) {
 	t.Parallel()
 	cluster, s := startCluster(t, local.Config{Nodes: 1})
-	c, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
 	must(t, err)
 	defer c.Close()
 	s.ok("range", "split", "j/m")

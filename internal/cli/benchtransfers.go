@@ -69,7 +69,7 @@ func newTransfers() *cobra.Command {
 		}
 		defer relaxCollector()()
 		cfg.Progress = showTransfers(s.err)
-		report, err := runTransfers(ctx, cfg, bank, clients, client.Config{Endpoints: s.endpoints, TLS: s.tls, Timeout: timeout})
+		report, err := runTransfers(ctx, cfg, bank, clients, client.Config{Endpoints: s.endpoints, TLS: s.tls, Insecure: s.insecure, Timeout: timeout})
 		if report == nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}

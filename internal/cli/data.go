@@ -41,7 +41,7 @@ func keyCommand(cmd *cobra.Command, timeout time.Duration, run func(context.Cont
 				return err
 			}
 		}
-		c, err := client.New(client.Config{Endpoints: s.endpoints, TLS: s.tls})
+		c, err := client.New(client.Config{Endpoints: s.endpoints, TLS: s.tls, Insecure: s.insecure})
 		if err != nil {
 			return err
 		}

@@ -176,7 +176,7 @@ In another terminal:
   seam status
   seam range list
 `, d.cluster.Node(0).URL(), strings.Join(endpoints, ","))
-	c, err := client.New(client.Config{Endpoints: endpoints})
+	c, err := client.New(client.Config{Endpoints: endpoints, Insecure: true})
 	if err != nil {
 		return err
 	}

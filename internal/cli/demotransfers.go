@@ -42,7 +42,7 @@ TIME  TRANSFERS/S       P99  FAILED  AUDITS     LATEST TIMESTAMP  MONEY THERE
 			}
 		}
 	}
-	report, err := runTransfers(ctx, cfg, bank, 1, client.Config{Endpoints: d.cluster.Endpoints()})
+	report, err := runTransfers(ctx, cfg, bank, 1, client.Config{Endpoints: d.cluster.Endpoints(), Insecure: true})
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if report == nil {

@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
@@ -95,9 +95,8 @@ func (s *session) configure() (err error) {
 	}
 	if s.certsDir == "" && !s.insecure {
 		s.certsDir = os.Getenv("SEAM_CERTS")
-		insecure := cmp.Or(strings.TrimSpace(os.Getenv("SEAM_INSECURE")), "0")
-		if s.insecure, err = strconv.ParseBool(insecure); err != nil && s.certsDir == "" {
-			return fmt.Errorf("SEAM_INSECURE is %q, and must be 1 or 0", insecure)
+		if s.insecure, err = client.InsecureByEnvironment(); err != nil && s.certsDir == "" {
+			return err
 		}
 	}
 	switch {

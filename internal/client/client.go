@@ -30,7 +30,7 @@ const (
 	defaultMaxPending = 1 << 18
 )
 
-// Config says how to reach a cluster. Only Endpoints is required.
+// Config says how to reach a cluster. It needs Endpoints, and either TLS or Insecure.
 type Config struct {
 	// Endpoints are the host:port addresses of some nodes. One that answers is
 	// enough: the client learns the others' advertised addresses from it.
@@ -44,13 +44,12 @@ type Config struct {
 	// of the addresses: it rules out paying into that one. No gain was measured (journal/bugs/earlier.md, "A new client paid
 	// into another cluster").
 	Cluster string
-	// TLS secures every connection. If nil, connections are in plain text. If it has
-	// VerifyConnection, that is also called for each open connection every two seconds, and an
-	// error closes the connection.
-	//
-	// It gains encryption and a role, and is off by default as it needs certificates. Set it for nodes that run with
-	// --certs (journal/decisions/access.md). In one run its cost was lost in the noise (journal/runs/earlier-figures.md).
+	// TLS secures every connection, and [LoadTLS] makes one from a folder of certificates. If it has VerifyConnection,
+	// that is also called for each open connection every two seconds, and an error closes the connection.
 	TLS *tls.Config
+	// Insecure allows plain text, for nodes that run with --insecure. So does SEAM_INSECURE=1 in the
+	// environment. Neither has any effect if TLS is set.
+	Insecure bool
 	// Zone makes follower reads prefer the replicas in that zone.
 	//
 	// That spares them the way to another zone. It is off by default, as a client cannot tell where it runs. Set it if
@@ -171,7 +170,12 @@ type Client struct {
 
 // New returns a client. It connects on first use; see [Client.Connect]. Until it is
 // closed, it also asks a node for the cluster's addresses every few seconds.
-func New(config Config) (*Client, error) { return NewInside(Host{}, config) }
+func New(config Config) (*Client, error) {
+	if err := config.checkSecurity(); err != nil {
+		return nil, err
+	}
+	return NewInside(Host{}, config)
+}
 
 // NewInside returns a node's own client.
 func NewInside(host Host, config Config) (*Client, error) {

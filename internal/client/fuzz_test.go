@@ -53,7 +53,7 @@ func FuzzRoutes(f *testing.F) {
 		if resp.UnmarshalVT(data) != nil {
 			return
 		}
-		c, _ := New(Config{Endpoints: []string{"a:1"}})
+		c, _ := New(Config{Endpoints: []string{"a:1"}, Insecure: true})
 		defer c.Close()
 		c.connect = func(context.Context, string) (net.Conn, error) { return nil, errors.New("no network") }
 		c.learn(&resp)

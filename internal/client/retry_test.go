@@ -563,7 +563,7 @@ func TestBadInput(t *testing.T) {
 		if _, err := c.DeleteSpan(ctx, []byte("a"), []byte("b"), If(VersionIs(1))); !errors.Is(err, ErrInvalid) {
 			t.Errorf("a conditional span delete gave %v", err)
 		}
-		if _, err := New(Config{Endpoints: []string{"localhost"}}); !errors.Is(err, ErrInvalid) {
+		if _, err := New(Config{Endpoints: []string{"localhost"}, Insecure: true}); !errors.Is(err, ErrInvalid) {
 			t.Errorf("an endpoint with no port gave %v", err)
 		}
 	})

@@ -61,7 +61,7 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 	if isSeam {
 		var n native
 		for range cmp.Or(max(t.Clients, 0), cfg.lanes()) {
-			c, err := client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS, Timeout: cfg.Timeout})
+			c, err := client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS, Insecure: t.TLS == nil, Timeout: cfg.Timeout})
 			if err != nil {
 				return nil, err
 			}
@@ -69,7 +69,7 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 			n.clients = append(n.clients, c)
 		}
 		if cfg.Feed {
-			if n.watcher, err = client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS}); err != nil {
+			if n.watcher, err = client.New(client.Config{Endpoints: t.Endpoints, TLS: t.TLS, Insecure: t.TLS == nil}); err != nil {
 				return nil, err
 			}
 			defer n.watcher.Close()

@@ -11,7 +11,7 @@ import (
 
 func TestBatchGetReadsEveryKeyAtOneTimestamp(t *testing.T) {
 	t.Parallel()
-	c, err := client.New(client.Config{Endpoints: testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints()})
+	c, err := client.New(client.Config{Endpoints: testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints(), Insecure: true})
 	must(t, err)
 	defer c.Close()
 	ctx, list := t.Context(), [][]byte{[]byte("z")}

@@ -44,7 +44,7 @@ func eventually(t *testing.T, what string, ok func() bool) {
 
 func connect(t *testing.T, endpoints []string, config *tls.Config) *client.Client {
 	t.Helper()
-	kv, err := client.New(client.Config{Endpoints: endpoints, TLS: config, Timeout: 30 * time.Second})
+	kv, err := client.New(client.Config{Endpoints: endpoints, TLS: config, Insecure: config == nil, Timeout: 30 * time.Second})
 	must(t, err)
 	t.Cleanup(func() { kv.Close() })
 	return kv

@@ -26,7 +26,7 @@ const (
 func spread(addrs []string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
-	c, err := client.New(client.Config{Endpoints: addrs[:1]})
+	c, err := client.New(client.Config{Endpoints: addrs[:1], Insecure: true})
 	if err != nil {
 		return err
 	}

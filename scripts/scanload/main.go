@@ -43,7 +43,7 @@ func must[T any](v T, err error) T {
 func key(i int) []byte { return fmt.Appendf(nil, "%s%06d", *prefix, i) }
 
 func connect() *client.Client {
-	return must(client.New(client.Config{Endpoints: strings.Split(*endpoints, ",")}))
+	return must(client.New(client.Config{Endpoints: strings.Split(*endpoints, ","), Insecure: true}))
 }
 
 // tally gathers how long some calls took.

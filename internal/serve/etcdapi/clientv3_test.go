@@ -43,7 +43,7 @@ func dial(t testing.TB, endpoints ...string) *clientv3.Client {
 }
 
 func split(t testing.TB, cluster *testcluster.Cluster, keys ...string) {
-	c, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
 	check(t, err)
 	defer c.Close()
 	for _, key := range keys {

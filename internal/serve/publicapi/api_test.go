@@ -225,7 +225,7 @@ func TestLimitsAreCheckedBeforeTheChange(t *testing.T) {
 
 func TestRequestIDMeansTheSameThroughEveryInterface(t *testing.T) {
 	c, ctx := start(t, testcluster.Config{Nodes: 1}), t.Context()
-	native, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	native, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(t, err)
 	defer native.Close()
 	a, b := []byte("a"), []byte("b")
@@ -268,7 +268,7 @@ func TestErrorsOverGRPC(t *testing.T) {
 
 func TestWriteThatMayYetApplyIsNotCalledUnavailable(t *testing.T) {
 	c := start(t, testcluster.Config{})
-	native, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	native, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(t, err)
 	defer native.Close()
 	must(t, native.TransferLeader(t.Context(), []byte("a"), c.Node(0).StoreID()))

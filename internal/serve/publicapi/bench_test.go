@@ -24,7 +24,7 @@ func errorOf[T any](_ T, err error) error { return err }
 func BenchmarkInterfaces(b *testing.B) {
 	cluster := testcluster.Start(b, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.HTTP = "127.0.0.1:0" }})
 	ctx, api := b.Context(), apipb.NewSeamClient(cluster.Conn(0))
-	c, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
 	must(b, err)
 	defer c.Close()
 	web := func(method, path string, req proto.Message) func() error {

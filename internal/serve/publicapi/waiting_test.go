@@ -35,7 +35,7 @@ func (c *caller) ask(req *seampb.Request) {
 }
 
 func (c *caller) client() *client.Client {
-	kv, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	kv, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(c.t, err)
 	c.t.Cleanup(func() { kv.Close() })
 	return kv

@@ -150,7 +150,7 @@ func TestFeedsThatNobodyReadsAreRefusedBeforeTheyFillTheNode(t *testing.T) {
 
 func TestASlowFeedShowsInStatusAndThenFailsWithoutAGap(t *testing.T) {
 	c := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.HistoryKeep = 3 * time.Second }})
-	direct, err := client.New(client.Config{Endpoints: c.Endpoints()})
+	direct, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	must(t, err)
 	defer direct.Close()
 	began := false

@@ -18,7 +18,7 @@ import (
 func TestTrailHasWhatWasDeletedAndNotWhatWasClaimed(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context()
 	stream := must(seampb.NewKVClient(c.Conn(0)).Stream(ctx))
 	for i, span := range [][2]string{{"a", "b"}, {"c", "d"}} {
 		eventually(t, "a span is deleted as a part of everything", func() bool {
@@ -56,7 +56,7 @@ func TestTrailHasWhatWasDeletedAndNotWhatWasClaimed(t *testing.T) {
 func TestKilledNodeLosesNoEntry(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context()
 	must(kv.DeleteSpan(ctx, []byte("a"), []byte("b")))
 	c.Kill(0)
 	c.Restart(0)
@@ -76,7 +76,7 @@ func TestKilledNodeLosesNoEntry(t *testing.T) {
 func TestFloodOfDeletesIsCountedAndCovered(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context()
 	const transactions, spans = 6, 120 // whose entries are more than a node holds, and fewer than the trail does
 	var wg sync.WaitGroup
 	for i := range transactions {
@@ -104,7 +104,7 @@ func TestFloodOfDeletesIsCountedAndCovered(t *testing.T) {
 func TestTrailHasEachActionOnceAndNoRepeat(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context()
 	for range 2 {
 		must(c.Admin(0).Drain(ctx, &seampb.DrainRequest{}))
 		must(c.Admin(0).Drain(ctx, &seampb.DrainRequest{Cancel: true}))

@@ -36,7 +36,7 @@ func TestOneMoreBackupKeepsTheFollowersPin(t *testing.T) {
 func TestChangeThatFindsNoRoomIsRefused(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	kv := connect(t, client.Config{Endpoints: c.Endpoints()})
+	kv := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	// A filler is itself too large if the node has written a record since the room was measured.
 	eventually(t, "the filler is stored", func() bool {
 		ask := &seampb.SystemOp{Prefixes: []string{""}}
@@ -52,7 +52,7 @@ func TestChangeThatFindsNoRoomIsRefused(t *testing.T) {
 func TestPinExpiresThoughOthersKeepMoving(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	kv := connect(t, client.Config{Endpoints: c.Endpoints()})
+	kv := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	seam(t, c, 0, "pin", "create", "moving")
 	seam(t, c, 0, "pin", "create", "brief", "--ttl", "3s")
 	eventually(t, "the brief pin has expired", func() bool {

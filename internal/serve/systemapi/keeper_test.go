@@ -25,7 +25,7 @@ func TestLostDiskLosesNoEntry(t *testing.T) {
 			t.Run(fmt.Sprint(want, othersCrash), func(t *testing.T) {
 				t.Parallel()
 				c := testcluster.Start(t, testcluster.Config{})
-				kv := connect(t, client.Config{Endpoints: c.Endpoints()})
+				kv := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true})
 				lost := slices.Index(c.Endpoints(), must(kv.Describe(t.Context(), nil)).Leader.Addr)
 				act(t, kv)
 				c.Kill(lost)
@@ -48,7 +48,7 @@ func TestLostDiskLosesNoEntry(t *testing.T) {
 func TestFirstTrailAfterALostDiskHasItsEntries(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context()
 	leader := slices.Index(c.Endpoints(), must(kv.Describe(ctx, nil)).Leader.Addr)
 	must(kv.DeleteSpan(ctx, []byte("a"), []byte("b")))
 	c.Kill(leader)
@@ -78,7 +78,7 @@ func readTrail(t *testing.T, c *testcluster.Cluster, node int) (lines string, si
 func TestTrailHasWhatOtherNodesHaveJustAnsweredOrNamesThem(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	kv := connect(t, client.Config{Endpoints: c.Endpoints()})
+	kv := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true})
 	for i := range 12 {
 		must(kv.DeleteSpan(t.Context(), fmt.Append(nil, i), []byte("z")))
 		if lines, silent := readTrail(t, c, i%3); len(silent) == 0 && !strings.Contains(lines, fmt.Sprintf(`["%d", "z")`, i)) {

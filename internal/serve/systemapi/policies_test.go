@@ -33,7 +33,7 @@ func shape(t *testing.T, c *testcluster.Cluster) (text string, ranges []listedRa
 func TestPoliciesFromTheCommandLine(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Prepare: func(i int, cfg *node.Config) { cfg.Zone = string("abc"[i%3]) }})
-	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context()
 	must(kv.Put(ctx, []byte("k/1"), []byte("1")))
 	seam(t, c, 0, "config", "set", "range.merge-after=1s")
 	comesTo := func(want string) {

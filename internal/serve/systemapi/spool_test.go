@@ -50,7 +50,7 @@ func TestNodeThatCannotSaveAnEntryIsNoCopyOfIt(t *testing.T) {
 					return syscall.ENOSPC
 				}}
 			}})
-			kv := connect(t, client.Config{Endpoints: c.Endpoints()})
+			kv := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true})
 			lost := slices.Index(c.Endpoints(), must(kv.Describe(t.Context(), nil)).Leader.Addr)
 			failing.Store(true)
 			must(kv.DeleteSpan(t.Context(), []byte("a"), []byte("b")))

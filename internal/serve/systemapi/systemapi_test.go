@@ -76,7 +76,7 @@ func TestSettingsChangeWithoutARestart(t *testing.T) {
 			cfg.Settings = must(settings.Parse([]string{"node.memory=256MiB", "history.keep=2m"}))
 		}
 	}})
-	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context()
 	for i := range 40 {
 		must(kv.Put(ctx, fmt.Append(nil, "k", i), make([]byte, 1000)))
 	}
@@ -114,7 +114,7 @@ func TestSettingsChangeWithoutARestart(t *testing.T) {
 func TestPinOutlastsCollectionAndFaults(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context()
+	kv, ctx := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context()
 	seam(t, c, 0, "config", "set", "history.keep=1s", "log.max-entries=8", "range.merge-after=1s")
 	write := func(value string) {
 		for key := range byte(30) {
@@ -245,7 +245,7 @@ func TestOnlyAdminsAndNodesReachIt(t *testing.T) {
 func TestTrailIsBoundedAndImported(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	kv, ctx, admin := connect(t, client.Config{Endpoints: c.Endpoints()}), t.Context(), seampb.NewSystemClient(c.Conn(0))
+	kv, ctx, admin := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true}), t.Context(), seampb.NewSystemClient(c.Conn(0))
 	seam(t, c, 0, "config", "set", "history.keep=1h")
 	records := []*seampb.SystemRecord{
 		{Key: "settings", Value: wire.Encode(&seampb.ClusterSettings{Assignments: []string{"history.keep=5m", "request.keep=48h"}})},

@@ -13,7 +13,7 @@ import (
 )
 
 func TestStatusThatCannotBeProvedUntilAnUpgradeIsUnknown(t *testing.T) {
-	c, err := client.New(client.Config{Endpoints: []string{"none:1"}, Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
+	c, err := client.New(client.Config{Endpoints: []string{"none:1"}, Insecure: true, Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -103,7 +103,7 @@ func TestOldFollowingBackupGoesOn(t *testing.T) {
 	want.verify(t, c.Endpoints())
 	requireEqualReplicas(t, c, want.Found["replicas"])
 
-	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: time.Minute})
+	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true, Timeout: time.Minute})
 	must(t, err)
 	defer db.Close()
 	now, err := db.CoveringInstant(t.Context(), client.Span{})
@@ -132,7 +132,7 @@ func TestOldSalvageKeepsItsDoubt(t *testing.T) {
 			c.WaitHealthy()
 			requireRecords(t, c)
 			seam(t, c, "13 doubtful spans", "doubt", "report")
-			db, err := client.New(client.Config{Endpoints: c.Endpoints()})
+			db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 			must(t, err)
 			defer db.Close()
 			if _, err := db.Get(t.Context(), []byte("account/0")); err == nil || !strings.Contains(err.Error(), "only administrators") {

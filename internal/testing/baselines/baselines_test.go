@@ -121,7 +121,7 @@ func TestRecoveryOlderThanRequestKeepLeavesNoDoubt(t *testing.T) {
 	want := unpack(t, "9dd52c34/forced", vfs.Default, dir)
 	c := start(t, nil, dir, time.Minute)
 	c.WaitHealthy()
-	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: time.Minute})
+	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true, Timeout: time.Minute})
 	must(t, err)
 	defer db.Close()
 	for _, q := range want.Requests {

@@ -151,7 +151,7 @@ func (q request) answered(timestamp int64, err error) bool {
 
 // verify repeats every request, and then requires every version and key, on replicas that agree. It adds some keys to Final.
 func (c contents) verify(t *testing.T, endpoints []string) {
-	db, err := client.New(client.Config{Endpoints: endpoints, Timeout: time.Minute})
+	db, err := client.New(client.Config{Endpoints: endpoints, Insecure: true, Timeout: time.Minute})
 	must(t, err)
 	defer db.Close()
 	for _, q := range slices.Backward(c.Requests) { // so that no put hides a delete that was repeated

@@ -55,7 +55,7 @@ func TestOldFoldersWithNoQuorumAreSalvagedWhole(t *testing.T) {
 // restored returns the endpoints of an open cluster that has the files in a folder, and no doubt.
 func restored(t *testing.T, dir string) []string {
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.Settings.RequestKeep = forever }})
-	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: time.Minute})
+	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true, Timeout: time.Minute})
 	must(t, err)
 	defer db.Close()
 	ctx, send := client.AsAdmin(t.Context()), restore.Send((*impl.Client)(db).AskLeader)

@@ -104,7 +104,7 @@ func upgradeWithAForeignValue(t *testing.T, overwritten bool) {
 		when = client.At(at)
 	}
 	c := startChecking(t, nil, dir, forever, forever)
-	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: time.Second})
+	db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true, Timeout: time.Second})
 	must(t, err)
 	defer db.Close()
 	c.WaitStatus("the node to answer, and to have compared everything", func(*seampb.StatusResponse) bool {

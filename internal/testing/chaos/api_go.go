@@ -17,7 +17,7 @@ type goAPI struct {
 }
 
 func dialGo(endpoints []string, secure *tls.Config) (*goAPI, error) {
-	c, err := client.New(client.Config{Endpoints: endpoints, TLS: secure})
+	c, err := client.New(client.Config{Endpoints: endpoints, TLS: secure, Insecure: secure == nil})
 	return &goAPI{c, endpoints}, err
 }
 

@@ -72,7 +72,7 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	defer die()
 	f := &fuse{blow: die}
 	f.left.Store(math.MaxInt64)
-	c, err := client.New(client.Config{Endpoints: r.goClients[0].endpoints, TLS: r.asNode, Dial: f.dial})
+	c, err := client.New(client.Config{Endpoints: r.goClients[0].endpoints, TLS: r.asNode, Insecure: r.asNode == nil, Dial: f.dial})
 	if err != nil {
 		panic(err) // other clients were made from the same
 	}

@@ -164,7 +164,7 @@ func (r *run) meetOriginals(old *local.Cluster) error {
 	}); err != nil {
 		return fmt.Errorf("the originals do not serve: %w", err)
 	}
-	c, err := client.New(client.Config{Endpoints: append(old.Endpoints(), r.endpoints...), Cluster: status.Cluster, TLS: r.secure})
+	c, err := client.New(client.Config{Endpoints: append(old.Endpoints(), r.endpoints...), Cluster: status.Cluster, TLS: r.secure, Insecure: r.secure == nil})
 	if err != nil {
 		return err
 	}

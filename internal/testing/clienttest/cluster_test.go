@@ -28,7 +28,7 @@ func check(t *testing.T, err error) {
 }
 
 func clientOf(t *testing.T, endpoints ...string) *client.Client {
-	c, err := client.New(client.Config{Endpoints: endpoints})
+	c, err := client.New(client.Config{Endpoints: endpoints, Insecure: true})
 	check(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c

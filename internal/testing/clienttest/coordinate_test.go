@@ -33,7 +33,7 @@ func TestTransactionWhoseAnswerIsLostAppliesOnce(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 1}), t.Context()
 	var lose atomic.Bool
-	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		return deafConn{conn, &lose}, err
 	}})
@@ -53,7 +53,7 @@ func TestTransactionWhoseAnswerIsLostAppliesOnce(t *testing.T) {
 func TestTransfersOutliveTheirCoordinators(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := testcluster.Start(t, testcluster.Config{}), t.Context()
-	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Timeout: 2 * time.Minute})
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true, Timeout: 2 * time.Minute})
 	check(t, err)
 	defer c.Close()
 	check(t, c.Split(ctx, []byte("b")))
@@ -110,7 +110,7 @@ func TestTransactionsThroughAnyNodeApplyOnce(t *testing.T) {
 	var wg sync.WaitGroup
 	for _, only := range cluster.Endpoints() {
 		var lose atomic.Bool
-		c, err := client.New(client.Config{Endpoints: []string{only}, Timeout: time.Minute, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		c, err := client.New(client.Config{Endpoints: []string{only}, Insecure: true, Timeout: time.Minute, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr != only {
 				return nil, errors.New("no route")
 			}

@@ -45,7 +45,7 @@ func TestStatusIsUnknownWhereARepeatIs(t *testing.T) {
 
 // patientBooks is for calls of many megabytes, which take seconds under the race detector.
 func patientBooks(t *testing.T) *client.Client {
-	c := must(client.New(client.Config{Endpoints: testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints(), Timeout: 2 * time.Minute}))
+	c := must(client.New(client.Config{Endpoints: testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints(), Insecure: true, Timeout: 2 * time.Minute}))
 	t.Cleanup(func() { c.Close() })
 	return c
 }

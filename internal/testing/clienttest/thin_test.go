@@ -43,7 +43,7 @@ func TestLargestValueCrossesAThinLink(t *testing.T) {
 	defer cancel()
 	ended := make(chan error)
 	for _, op := range ops {
-		c := must(client.New(client.Config{Endpoints: endpoints, Dial: dialThin}))
+		c := must(client.New(client.Config{Endpoints: endpoints, Insecure: true, Dial: dialThin}))
 		defer c.Close()
 		go func() {
 			_, err := c.Do(ctx, op)

@@ -31,7 +31,7 @@ func (c caller) sendRoughly(o *op) answer {
 	case n < 15:
 		return c.send(c.client(), o, c.upTo(20*time.Millisecond))
 	case n < 18:
-		dying, err := client.New(client.Config{Endpoints: c.cfg().Endpoints, TLS: c.cfg().TLS})
+		dying, err := client.New(client.Config{Endpoints: c.cfg().Endpoints, TLS: c.cfg().TLS, Insecure: c.cfg().TLS == nil})
 		if err != nil {
 			return answer{err: err}
 		}
