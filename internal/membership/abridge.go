@@ -3,8 +3,6 @@ package membership
 import (
 	"fmt"
 	"slices"
-
-	"github.com/seamkv/seam/internal/base/version"
 )
 
 // A tenure names every incarnation of its store, and a hello has a fixed size. So a long line is
@@ -15,7 +13,7 @@ const longestInHello = 1000
 
 func (s *Protocol) hello() *Credentials {
 	c := s.Peer().Credentials
-	if t := c.Tenure; len(t.Ended) > longestInHello && s.agreed >= version.Strict {
+	if t := c.Tenure; len(t.Ended) > longestInHello {
 		c.Abridged = true
 		c.Tenure = &Tenure{Epoch: t.Epoch, Boot: t.Boot, Incarnation: t.Incarnation, EndedBoots: t.EndedBoots, Memory: t.Memory, RewoundAt: t.RewoundAt}
 	}

@@ -153,17 +153,23 @@ func (f Folder) Save(records *Records) error { return writeFile(f.FS, f.Dir, rec
 // Bind durably puts the folder in a cluster.
 func (f Folder) Bind(id *Identity) error { return writeFile(f.FS, f.Dir, identityFile, id) }
 
-// RaiseFormat has the builds that wrote earlier files refuse the folder, before they touch its store.
+// RaiseFormat has the builds from before the oldest version refuse the folder, before they touch its store.
 // It must come before the store is opened. most is node.max-version, by which an operator keeps the way back open.
 func (f Folder) RaiseFormat(s *Saved, most int64) error {
-	if s.identity == nil || s.records.Version >= version.Salvage {
+	at := s.records.Version
+	if s.identity == nil || at >= version.Oldest {
 		return nil
 	}
-	if most == int64(version.Transactions) {
+	if 0 < most && most < int64(version.Oldest) {
 		return fmt.Errorf("%w, %d, where node.max-version keeps it. This upgrade needs a full stop and cannot be taken back: "+
 			"read docs/upgrading.md, and start without that setting", ErrVersion, most)
 	}
-	return f.Bind(s.identity)
+	if err := f.Bind(s.identity); err != nil || at == 0 { // with no list of peers, it has no version to raise
+		return err
+	}
+	raised := s.records.CloneVT()
+	raised.Version = version.Oldest
+	return f.Save(raised)
 }
 
 // Store is what joining a cluster, or founding one, does to a store.
@@ -264,7 +270,7 @@ func writeFile(disk vfs.FS, dir, name string, m message) error {
 	if err != nil {
 		return err
 	}
-	if records, ok := m.(*Records); ok {
+	if records, ok := m.(*Records); ok && records.File != copiedFile { // a copy stays one until its store has run
 		records.File = fileID(f)
 	}
 	body, err := m.MarshalVT()

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 )
 
@@ -98,7 +97,6 @@ func TestBackupsInDifferentQuorumsAreOutdated(t *testing.T) {
 		self := Self{Store: 10 + store, Incarnation: 10 + store, Boot: 1}
 		leader := NewProtocol(self, &Saved{id, &Records{Cluster: "c"}}, time.Minute, time.Unix(int64(store), 0))
 		leader.Enter(leader.Prepare(id, 0))
-		leader.agreed = version.Strict
 
 		restored := rebooted(original, 99)
 		leader.Hear(restored.record(store))

@@ -18,6 +18,11 @@ import (
 //  2. Whoever sees that all the folders have that version raises the cluster's. Only then is it used.
 //
 // So no store is sent what a build that still opens its folder could not read.
+//
+// A build raises a folder from before its oldest version as it opens it, and writes that version's formats at once.
+// Until the cluster has that version, it therefore speaks only to builds that have done the same. The cluster has it
+// only once every store can run at it: a build that hears of a version beyond its own stops, and one node
+// with the wrong program must not stop the rest.
 
 // ErrVersion is why a build will not run in a cluster. It sets nothing aside, as another build can.
 var ErrVersion = errors.New("this build of Seam cannot run at the cluster's version")
@@ -25,13 +30,9 @@ var ErrVersion = errors.New("this build of Seam cannot run at the cluster's vers
 // Versions are those that a process can run at.
 type Versions struct{ Oldest, Newest version.Version }
 
-// check passes 0, which is the version of no cluster.
 func (v Versions) check(cluster version.Version) error {
-	switch {
-	case cluster > v.Newest:
+	if cluster > v.Newest {
 		return fmt.Errorf("%w, %d, but only up to %d: use a newer release, or raise node.max-version if it is set", ErrVersion, cluster, v.Newest)
-	case cluster != 0 && max(cluster, version.Salvage) < v.Oldest:
-		return fmt.Errorf(`%w, %d, but only from %d on: run "seam upgrade" with a release between them first`, ErrVersion, cluster, v.Oldest)
 	}
 	return nil
 }
@@ -40,24 +41,26 @@ func (v Versions) check(cluster version.Version) error {
 func (s *Protocol) sharesVersion(p Peer) error {
 	c := p.Credentials
 	at, ours, theirs := max(s.agreed, c.GetClusterVersion()), s.self.Versions, Versions{c.GetOldestVersion(), c.GetNewestVersion()}
-	if ours.check(at) == nil && theirs.check(at) == nil {
-		return nil
+	switch {
+	case at < ours.Oldest && theirs.Oldest < ours.Oldest:
+		return fmt.Errorf("the cluster is at version %d, where release %s at %s cannot run beside the earlier release at %s: "+
+			"stop that node, and start it with the new program (see docs/upgrading.md)", at, version.Release, s.self.Addr, p.Addr)
+	case at > min(ours.Newest, theirs.Newest), at < theirs.Oldest && ours.Oldest < theirs.Oldest:
+		return fmt.Errorf("the cluster is at version %d, while %s runs at %d to %d, and %s at %d to %d",
+			at, s.self.Addr, ours.Oldest, ours.Newest, p.Addr, theirs.Oldest, theirs.Newest)
 	}
-	return fmt.Errorf("the cluster is at version %d, while %s runs at %d to %d, and %s at %d to %d",
-		at, s.self.Addr, ours.Oldest, ours.Newest, p.Addr, theirs.Oldest, theirs.Newest)
+	return nil
 }
 
 func (s *Protocol) recallVersions(r *Records) {
 	s.required, s.savedRequired, s.agreed, s.roster.version = r.Version, r.Version, r.ClusterVersion, r.ClusterVersion
-	if r.Version == version.Transactions { // no peer speaks that any more
-		s.raise(version.Salvage, version.Salvage)
-	}
+	s.raise(0, 0)
 }
 
 // raise reports whether the folder's version or the cluster's has risen.
 func (s *Protocol) raise(folder, cluster version.Version) bool {
 	cluster = min(cluster, s.self.Versions.Newest)
-	folder = min(max(folder, cluster), s.self.Versions.Newest)
+	folder = min(max(folder, cluster, s.self.Versions.Oldest), s.self.Versions.Newest)
 	if folder <= s.required && cluster <= s.agreed {
 		return false
 	}
@@ -97,14 +100,15 @@ func (s *Protocol) BeginUpgrade(v *View) (to version.Version, _ error) {
 
 // Upgrade follows the other stores' versions, and takes the second step. It reports whether anything has risen.
 func (s *Protocol) Upgrade(v *View) bool {
-	folder, cluster, least := s.required, s.agreed, s.savedRequired
+	folder, cluster, least, able := s.required, s.agreed, s.savedRequired, s.self.Versions.Oldest
 	for _, m := range v.Members {
 		if m.mayReturn() && m.Store != s.self.Store {
 			folder, cluster = max(folder, m.Facts.GetFolderVersion()), max(cluster, m.Facts.GetClusterVersion())
 			least = min(least, m.Facts.GetFolderVersion())
+			able = min(able, m.Facts.GetNewestVersion())
 		}
 	}
-	return s.identity != nil && s.raise(folder, max(cluster, least))
+	return s.identity != nil && s.raise(folder, max(cluster, least, able))
 }
 
 // BeginUpgrade is that of the Protocol, and returns once the folder has the version.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/serve/backupapi"
 )
@@ -15,7 +14,6 @@ func (n *Node) serveBackups() {
 	n.backups = backupapi.New(backupapi.Config{
 		Addr: n.addr, System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID,
 		Directory: n.directory, Nodes: n.addresses, Connect: others.Conn, Logger: n.cfg.Logger,
-		Versions: storeenv.Versions{Newest: n.cfg.versions().Newest, Cluster: n.clusterVersion},
 	})
 	seampb.RegisterBackupsServer(n.server.ForAdmins(), n.backups)
 	backupapi.RegisterCopierServer(n.server.ForNodes(), n.backups)

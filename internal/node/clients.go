@@ -9,11 +9,9 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/net/rpc"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/ops/restore"
@@ -83,7 +81,6 @@ func (n *Node) makeClient() (err error) {
 	}
 	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now,
 		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf,
-		Versions: storeenv.Versions{Newest: n.cfg.versions().Newest, Cluster: n.clusterVersion},
 	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })
 	return nil
@@ -152,11 +149,4 @@ func (n *Node) outnumbered() bool {
 		}
 	}
 	return lead <= 0
-}
-
-func (n *Node) clusterVersion() version.Version {
-	if in := n.instance.Load(); in != nil {
-		return in.version()
-	}
-	return 0
 }

@@ -113,8 +113,6 @@ type Range struct {
 	SplitWaits bool
 	// Disputed is set while its replicas differ. It then keeps its voters, since any may be the only right one (R22).
 	Disputed bool
-	// Pairs is set if the cluster's version lets two voters join, or leave, in one change.
-	Pairs bool
 	// Backlog is how many learners and snapshots the leader's store is busy with,
 	// and Held how many replicas it has. Both are first-hand.
 	Backlog, Held int

@@ -15,8 +15,9 @@ func TestNextByPolicy(t *testing.T) {
 		replicas              int
 		zone, want            string
 	}{
-		{"grows, and hurries past four", "a1 b2 c3 a4 a5:draining b6", "1 2 3", 5, "", "A. J.! L! A.! J.! L!"},
-		{"grows as far as it can", "a1 b2 c3 a4", "1 2 3", 5, "", "A4 J4! L!"},
+		{"grows, and hurries past four", "a1 b2 c3 d4 a5:draining e6", "1 2 3", 5, "", "A. J.! L! A.! J.! L!"},
+		{"grows by two where four would need a zone", "a1 b2 c3 a4 a5:draining b6", "1 2 3", 5, "", "A. A.! J.! L!"},
+		{"grows as far as it can", "a1 b2 c3 d4", "1 2 3", 5, "", "A4 J4! L!"},
 		{"replaces the dead before it grows", "a1 b2 c3:dead c4", "1 2 3?", 5, "", "A4! J4/3! L! R3!"},
 		{"3, 1 and 1 become 2, 2 and 1", "a1 b2 c3 a4 a5:silent b6", "1 2 3 4 5?", 5, "", "A6! J6/5 L! R5!"},
 		{"two that are gone are dropped", "a1 b2 c3 a4:gone b5:gone", "1 2 3 4? 5?", 5, "", "J/4! L! R4! J/5! L! R5!"},
@@ -24,7 +25,7 @@ func TestNextByPolicy(t *testing.T) {
 		{"two that are dead are replaced", "a1 b2 c3 a4:dead b5:dead a6 b7", "1 2 3 4? 5?", 5, "", "A.! J./.! L! R.! A.! J./.! L! R.!"},
 		{"diverged is rebuilt beside a silent one", "a1 b2 c3 a4 b5:silent", "1 2 3 4X 5?", 5, "", "J/4! L! R4! A4! J4! L!"},
 		{"but not beside two", "a1 b2 c3:silent a4 b5:silent", "1 2 3? 4X 5?", 5, "", ""},
-		{"shrinks, and keeps its zones", "a1 b2 c3 c4 c5", "1 2 3 4 5", 3, "", "J/. L! R.! J/.! L! R.!"},
+		{"shrinks, and keeps its zones", "a1 b2 c3 c4 c5", "1 2 3 4 5", 3, "", "J/. L! R.! R.!"},
 		{"drops the silent first", "a1 b2 b3 c4:silent c5:silent", "1 2 3 4? 5?", 3, "", "J/. L! R.! J/.! L! R.!"},
 		{"waits for those that it would rely on", "a1 b2 c3 a4 b5", "1 2< 3< 4< 5<", 3, "", ""},
 		{"needs no learner to shrink", "a1 b2 c3 c4 b5", "1 2 3 4 5L", 3, "", "R5 J/.! L! R.!"},
@@ -64,9 +65,11 @@ func TestAnyRangeComesToItsPolicy(t *testing.T) {
 		for _, m := range r.Members {
 			p.voters = append(p.voters, p.store(m.Store))
 		}
+		spare := slices.DeleteFunc(slices.Clone(p.c.open), func(s *store) bool { return !p.canAdd(s) })
 		switch {
 		case err != nil || count(p.voters, (*store).open) < len(p.voters):
-		case len(p.voters) > r.Replicas, len(p.voters) < r.Replicas && slices.ContainsFunc(p.c.open, p.canAdd):
+		case len(p.voters) < r.Replicas && len(spare) == 1 && p.weakens(p.voters, spare[0]): // it stays at three
+		case len(p.voters) > r.Replicas, len(p.voters) < r.Replicas && len(spare) > 0:
 			err = fmt.Errorf("it has %d members", len(p.voters))
 		case p.spread(p.voters, nil) < p.attainable():
 			err = fmt.Errorf("it is not spread")

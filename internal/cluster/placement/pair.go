@@ -7,7 +7,7 @@ import "slices"
 
 // weakens reports whether four voters would need a zone or a machine that three of them can do without.
 func (p *plan) weakens(three []*store, fourth *store) bool {
-	return p.r.Pairs && len(three) == Replication && weakenedBy(three, fourth)
+	return len(three) == Replication && weakenedBy(three, fourth)
 }
 
 func weakenedBy(three []*store, fourth *store) bool {

@@ -9,7 +9,7 @@ func TestRangeOutlastsAnyZoneWhileItsReplicasChange(t *testing.T) {
 	c, rnd := NewCluster(parseStores("a1 b2 c3 a4 b5 c6")), rand.New(rand.NewPCG(1, 1))
 	for members, replicas := range map[string]int{"1 2 3": 5, "1 2 3 4 5": 3} {
 		r := parseRange(members)
-		r.Replicas, r.Pairs = replicas, true
+		r.Replicas = replicas
 		for step := Next(c, r, rnd); step.Action != Stay; step = Next(c, r, rnd) {
 			if err := apply(c, &r, step); err != nil {
 				t.Fatal(err)
@@ -35,7 +35,7 @@ func TestRangeOutlastsAnyZoneWhileItsReplicasChange(t *testing.T) {
 
 func TestRangeStaysAtThreeIfAFourthVoterWouldWeakenIt(t *testing.T) {
 	c, r := NewCluster(parseStores("a1 b2 c3 a4")), parseRange("1 2 3")
-	r.Replicas, r.Pairs = 5, true
+	r.Replicas = 5
 	if step := Next(c, r, rand.New(rand.NewPCG(1, 1))); step.Action == AddLearner {
 		t.Errorf("with no fifth store, it takes the step %+v", step)
 	}

@@ -19,7 +19,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -238,7 +237,7 @@ func (ctl *Controller) changing() bool {
 func (ctl *Controller) propose(c *wire.Change) bool {
 	ctl.replica.FlushSeals()
 	// A backup may have what a wrong replica gave, and must not rest on that (R41).
-	c.Suspect = (len(c.Diverged) > 0 || c.Dispute == wire.Change_OPEN) && ctl.env.Versions.MayWrite(version.Strict)
+	c.Suspect = len(c.Diverged) > 0 || c.Dispute == wire.Change_OPEN
 	index, ok := ctl.group.ProposeChange(c)
 	if ok {
 		ctl.changeIndex, ctl.changeProposedAt = index, ctl.clock.Now()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -32,7 +31,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 	desc, now := ctl.desc(), ctl.clock.Now()
 	facts := placement.Range{
 		ID: ctl.desc().Id, Leader: ctl.env.Store, Load: ctl.meter.Load(), Failed: ctl.moves.failed,
-		Replicas: desc.Wanted(), LeaderZone: desc.LeaderZone, Pairs: ctl.env.Versions.MayWrite(version.Strict),
+		Replicas: desc.Wanted(), LeaderZone: desc.LeaderZone,
 		Left:       boundFor(ctl.env.Directory.Before(desc.Start).GetRange()),
 		Newborn:    now < ctl.meter.splitAt+3*reconcileInterval/2,
 		Settled:    ctl.state().Steady() && ctl.engagedTo() == 0 && now >= ctl.moves.settledAt,

@@ -22,7 +22,7 @@ func (g *Group) admit(m *wire.Message) {
 			cutShort(m, i)
 			return
 		}
-		change, err := g.changeIn(e)
+		change, err := ChangeIn(e)
 		if err != nil { // it may ask for more than logging, as a Commit does, so it is not acknowledged
 			g.Halt(index, err)
 			cutShort(m, i)

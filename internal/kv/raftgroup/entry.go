@@ -13,9 +13,7 @@ import (
 const (
 	writesTag = 1
 	changeTag = 2
-	// compressedTag is for writes, from version.CompressedEntries on.
-	compressedTag = 3
-	// checkedChangeTag is for a change and its checksum, from version.Strict on.
+	// checkedChangeTag is for a change and its checksum. Before version.Strict every change had changeTag.
 	checkedChangeTag = 4
 )
 
@@ -30,7 +28,7 @@ type Entry struct {
 }
 
 func newEntry(at rangestate.Position, data []byte, change *wire.Change) Entry {
-	return Entry{Position: at, Change: change, Writes: writesIn(data), size: len(data)}
+	return Entry{Position: at, Change: change, Writes: PlainWrites(data), size: len(data)}
 }
 
 // ReadEntry decodes an entry of any replica's log, and reports whether it is sound.
@@ -50,7 +48,7 @@ var errUnsendable = errors.New("it is too large to send; restart this node once 
 
 // ProposeWrites appends an entry, if the replica leads and has room for it.
 func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	return g.propose(g.compress(wire.EncodeChecked(writesTag, writes)))
+	return g.propose(wire.EncodeChecked(writesTag, writes))
 }
 
 // ProposeChange is ProposeWrites for a change. A change of members must be one that the
@@ -63,7 +61,7 @@ func (g *Group) ProposeChange(c *wire.Change) (index uint64, ok bool) {
 	if c.Thaw != nil {
 		c.Convert = g.conversion()
 	}
-	return g.propose(g.encodeChange(c))
+	return g.propose(wire.EncodeChecked(checkedChangeTag, c))
 }
 
 // firstEntry returns the entry that begins a term.
@@ -111,7 +109,7 @@ func (g *Group) propose(data []byte) (index uint64, ok bool) {
 
 // ChangeIn returns the change in an entry, or nil if it holds none.
 func ChangeIn(entry []byte) (*wire.Change, error) {
-	if len(entry) == 0 || entry[0] == writesTag || entry[0] == compressedTag {
+	if len(entry) == 0 || entry[0] == writesTag {
 		return nil, nil
 	}
 	body, err := changeBody(entry)

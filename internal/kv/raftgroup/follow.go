@@ -82,7 +82,7 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 	}
 	first := slices.IndexFunc(m.Entries, func(e []byte) bool {
 		var writes wire.Writes
-		return writes.UnmarshalVTUnsafe(writesIn(e)) == nil && slices.ContainsFunc(writes.Writes, storeenv.AddsData) &&
+		return writes.UnmarshalVTUnsafe(PlainWrites(e)) == nil && slices.ContainsFunc(writes.Writes, storeenv.AddsData) &&
 			!(m.Pressing && g.env.TakeLeeway(len(e)))
 	})
 	if first >= 0 {

@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"errors"
 
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -18,14 +17,7 @@ func altered(entry []byte) bool {
 	if len(entry) > 0 && entry[0] == checkedChangeTag {
 		return !wire.Intact(entry[1:])
 	}
-	return wire.Altered(writesIn(entry))
-}
-
-func (g *Group) encodeChange(c *wire.Change) []byte {
-	if g.env.Versions.MayWrite(version.Strict) {
-		return wire.EncodeChecked(checkedChangeTag, c)
-	}
-	return wire.EncodeAfter(changeTag, c)
+	return wire.Altered(PlainWrites(entry))
 }
 
 // changeBody returns the encoded change in an entry that holds no writes.

@@ -21,7 +21,7 @@ func (g *Group) NextEntries() [][]byte {
 	return g.log.InMemory(g.applied.Index+1, min(g.meta.Commit, g.stable, g.applied.Index+maxLate/4)+1)
 }
 
-// PlainWrites returns the encoded writes of an entry, or nil if it has none or is compressed.
+// PlainWrites returns the encoded writes of an entry, or nil if it has none.
 func PlainWrites(entry []byte) []byte {
 	if len(entry) == 0 || entry[0] != writesTag {
 		return nil

@@ -158,7 +158,7 @@ func (g *Group) noteAppended(first, term uint64, entries [][]byte) (recounted bo
 	replaced := slices.ContainsFunc(g.changes, isRecord)
 	g.changes = slices.DeleteFunc(g.changes, func(c loggedChange) bool { return c.index >= first })
 	for i, entry := range entries {
-		change, err := g.changeIn(entry)
+		change, err := ChangeIn(entry)
 		if index := first + uint64(i); err != nil {
 			g.Halt(index, err)
 		} else if change != nil {

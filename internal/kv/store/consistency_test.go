@@ -9,8 +9,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/base/version"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/testing/bystep"
 )
@@ -164,9 +162,6 @@ func TestEntryThatIsDamagedOnItsWayIsSentAgain(t *testing.T) {
 
 func TestChangeThatIsDamagedOnItsWayIsSentAgain(t *testing.T) {
 	c := newChecked(t)
-	for _, s := range c.stores {
-		s.env.Versions = storeenv.Versions{Newest: version.Strict, Cluster: func() version.Version { return version.Strict }}
-	}
 	unlucky, flipped := c.stores[1], false
 	c.tap = func(b *wire.Batch) {
 		for _, m := range b.Messages {

@@ -96,13 +96,7 @@ func TestCallsThatAwaitTheirTurnAreAnsweredWhenTheStoreCloses(t *testing.T) {
 // An entry has time for only a few such writes, and a round for one such entry.
 func TestWritesThatHandleLargeValuesAreNotAheadOfAnothersPut(t *testing.T) {
 	t.Parallel()
-	checkPutAmongLargeValues(t, func(*stepped) {})
-	checkPutAmongLargeValues(t, (*stepped).beStrict)
-}
-
-func checkPutAmongLargeValues(t *testing.T, prepare func(*stepped)) {
 	guest, honest := twoLimitedCallers(t)
-	prepare(guest.c)
 	guest.putLarge("g")
 	guest.flood(8*turnCalls, "g", observe)
 	guest.c.run(8 * time.Millisecond)

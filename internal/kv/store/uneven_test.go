@@ -7,22 +7,13 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
-
-func (c *stepped) beStrict() {
-	for _, s := range c.stores {
-		s.env.Versions = storeenv.Versions{Newest: version.Strict, Cluster: func() version.Version { return version.Strict }}
-	}
-}
 
 // The followers have a large value that their leader lacks, and no check has found that yet. They run out of time for an entry, and it does not.
 func TestWrongLeaderAcknowledgesNoPutThatItsFollowersPutOff(t *testing.T) {
 	c := newChecked(t)
-	c.beStrict()
 	c.damagingFollowers("held", "gold")
 	c.served(c.plainPut("held", strings.Repeat("v", 512<<10)))
 	overwrite := c.plainPut("gold", "1")
@@ -48,7 +39,6 @@ func TestWrongLeaderAcknowledgesNoPutThatItsFollowersPutOff(t *testing.T) {
 
 func TestLeaderAllowsForALargeValueThatIsUnderWay(t *testing.T) {
 	c := newStepped(t)
-	c.beStrict()
 	c.served(c.plainPut("gold", "1"))
 	together := []*seampb.Request{c.plainPut("gold", strings.Repeat("v", 512<<10))}
 	for range 40 {

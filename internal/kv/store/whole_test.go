@@ -112,8 +112,7 @@ func TestWrongLeadersMergeStopsNoOtherStore(t *testing.T) {
 			for i, e := range m.Entries {
 				if change, _ := raftgroup.ChangeIn(e); change.GetCommit() != nil {
 					change.Commit.Closed++
-					body, _ := change.MarshalVT()
-					m.Entries[i], altered = append(e[:1], body...), altered+1
+					m.Entries[i], altered = wire.EncodeChecked(e[0], change), altered+1
 				}
 			}
 		}

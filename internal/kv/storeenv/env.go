@@ -57,10 +57,10 @@ type Env struct {
 
 // Counters count events since the store started.
 type Counters struct {
-	Splits, Merges, MergeAborts, StuckFollowers, Elections     atomic.Uint64
-	Failovers, ConsistencyChecks, Disagreements, Diverged      atomic.Uint64
-	Reads, FollowerReads, Writes, Refused, Fetches, Compressed atomic.Uint64
-	Transactions, Conflicts, Recoveries                        atomic.Uint64
+	Splits, Merges, MergeAborts, StuckFollowers, Elections atomic.Uint64
+	Failovers, ConsistencyChecks, Disagreements, Diverged  atomic.Uint64
+	Reads, FollowerReads, Writes, Refused, Fetches         atomic.Uint64
+	Transactions, Conflicts, Recoveries                    atomic.Uint64
 }
 
 // Settings returns those in force, which may be others at the next call.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
@@ -51,7 +50,7 @@ func (l *Loaders) reachAll(ctx context.Context, patience time.Duration, announce
 		if use.GetUsed() {
 			used.Store(true)
 		}
-		if err != nil && Code(err) != codes.Unimplemented { // a node of an earlier release cannot be told
+		if err != nil {
 			return err
 		}
 		reached.Store(n.Store, true)

@@ -23,8 +23,6 @@ import (
 type agreedReader struct {
 	ask    func(context.Context, *seampb.Read, client.Replicas) (client.ReplicaChanges, error)
 	logger *slog.Logger
-	// compares is unset while some node may run a release whose pages differ from this one's.
-	compares bool
 	// seconder last agreed, and is asked first, so that a replica which is behind does not delay every page.
 	seconder uint64
 }
@@ -37,7 +35,7 @@ func (r *agreedReader) read(ctx context.Context, read *seampb.Read) (*seampb.Cha
 		switch {
 		case err != nil && len(pages) > 1 && !errors.Is(err, client.ErrTooOld):
 			return nil, errDiffer
-		case err != nil, !r.compares, len(page.Voters) == 1:
+		case err != nil, len(page.Voters) == 1:
 			return page.Changes, err
 		}
 		for _, other := range pages {

@@ -70,7 +70,7 @@ func TestPageNeedsTwoReplicasThatAgree(t *testing.T) {
 		"a tie":               {answers: "wr-", err: errDiffer},
 		"all differ":          {answers: "wrx", err: errDiffer},
 	} {
-		r := agreedReader{compares: true, logger: slog.New(slog.DiscardHandler)}
+		r := agreedReader{logger: slog.New(slog.DiscardHandler)}
 		r.ask = func(_ context.Context, _ *seampb.Read, from client.Replicas) (client.ReplicaChanges, error) {
 			i := len(from.Except)
 			if c.answers[i] == '-' {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -68,7 +67,7 @@ func (s *Service) Copy(ctx context.Context, req *CopyRequest) (*CopyResponse, er
 	name := backup.Name{Since: req.Since, Timestamp: req.Timestamp}
 	tempo, began, copied := tempoOf(name), time.Now(), 0
 	idleSince.Store(&began)
-	agreed := agreedReader{ask: s.cfg.Cluster.ReadChanges, logger: s.cfg.Logger, compares: s.cfg.Versions.MayWrite(version.Strict)}
+	agreed := agreedReader{ask: s.cfg.Cluster.ReadChanges, logger: s.cfg.Logger}
 	read := func(ctx context.Context, read *seampb.Read) (*seampb.Changes, error) {
 		page, err := agreed.read(ctx, read)
 		if err == nil && req.Base != 0 && req.Base <= page.Suspect {

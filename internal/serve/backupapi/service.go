@@ -23,7 +23,6 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/cluster/directory"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/serve/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -49,7 +48,6 @@ type Config struct {
 	Directory *directory.Table
 	Nodes     func() []*seampb.Address
 	Connect   func(addr string) (*grpc.ClientConn, error)
-	Versions  storeenv.Versions
 	Logger    *slog.Logger
 }
 

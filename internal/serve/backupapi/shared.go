@@ -80,13 +80,10 @@ func (s *Service) witness(ctx context.Context, to, file string) error {
 		if seen+len(failures) == voters {
 			return mostTelling(failures)
 		}
-		switch err := <-answers; status.Code(err) {
-		case codes.OK:
-			seen++
-		case codes.Unimplemented: // a node of an older version cannot tell
-			voters--
-		default:
+		if err := <-answers; err != nil {
 			failures = append(failures, err)
+		} else {
+			seen++
 		}
 	}
 	return nil

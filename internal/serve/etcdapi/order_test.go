@@ -9,8 +9,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/base/version"
-	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -44,19 +42,6 @@ func TestTxnsEventsComeInTheOrderOfItsOperations(t *testing.T) {
 	}
 	if want := slices.Concat([]string{"o/z", "o/x", "o/m00"}, span[70:], []string{"o/w"}, span[1:70], []string{"o/d", "o/a"}); !slices.Equal(got, want) {
 		t.Errorf("the events are of %v, want %v", got, want)
-	}
-}
-
-// A node of the last release could not read a change that has a place.
-func TestTxnKeepsNoOrderUntilTheUpgrade(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.Settings.NodeMaxVersion = int64(version.Salvage) }})
-	c, ctx := dial(t, cluster.Endpoints()...), t.Context()
-	txn, err := c.Txn(ctx).Then(clientv3.OpPut("o/z", ""), clientv3.OpPut("o/a", "")).Commit()
-	check(t, err)
-	got := <-c.Watch(ctx, "o/", clientv3.WithPrefix(), clientv3.WithRev(txn.Header.Revision))
-	if check(t, got.Err()); string(got.Events[0].Kv.Key) != "o/a" {
-		t.Errorf("the events are %v", got.Events)
 	}
 }
 

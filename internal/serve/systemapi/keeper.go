@@ -173,8 +173,7 @@ func (s *Service) send(ctx context.Context, addr string, version uint64) error {
 	req.Version, req.Records = u.version.Load(), u.own()
 	u.mu.Unlock()
 	k.holds.Store(len(req.Records) > 0)
-	// A node of an earlier release keeps nothing, and must not stop span deletes during an upgrade.
-	if _, err = NewKeeperClient(conn).Keep(ctx, req); err != nil && status.Code(err) != codes.Unimplemented {
+	if _, err = NewKeeperClient(conn).Keep(ctx, req); err != nil {
 		return err
 	}
 	k.version = req.Version

@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/txn/coordinator"
 	"github.com/seamkv/seam/internal/txn/plan"
 )
@@ -36,7 +34,6 @@ type Config struct {
 	// Addresses lists the stores, and AddressOf gives that of one, or "".
 	Addresses func() []*seampb.Address
 	AddressOf func(store uint64) string
-	Versions  storeenv.Versions
 }
 
 // Service is safe for concurrent use. One goroutine runs the coordinator. Its callers' goroutines plan
@@ -93,10 +90,6 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 		return
 	}
 	k := &call{s: s, ctx: ctx, respond: respond}
-	k.Strict = s.cfg.Versions.MayWrite(version.Strict)
-	if t := req.Txn.Txn; t.GetOrdered() { // an earlier build could not read its parts
-		t.Ordered = k.Strict
-	}
 	if err := k.Plan(req.Txn.Txn); err != nil {
 		why := strings.TrimPrefix(err.Error(), plan.ErrInvalid.Error()+": ")
 		respond(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: why}})
@@ -112,13 +105,7 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 
 // Prove is that of the coordinator. It keeps the status, and does not block.
 func (s *Service) Prove(recorded *seampb.RequestStatus, admin bool, respond func(*seampb.Response)) {
-	later := func(resp *seampb.Response) {
-		// A restore can bring a record that needs proof to a cluster whose ranges give none yet. No retry would help.
-		if v := s.cfg.Versions.Cluster(); resp.Error != nil && v != 0 && v < version.Strict {
-			resp = &seampb.Response{Request: &seampb.RequestStatus{State: seampb.RequestStatus_UNKNOWN}}
-		}
-		go respond(resp)
-	}
+	later := func(resp *seampb.Response) { go respond(resp) }
 	if !s.post(nil, func() { s.logic.Prove(recorded, admin, later) }) {
 		later(&seampb.Response{Error: errStopped})
 	}

@@ -3,53 +3,42 @@ package chaos
 import (
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/testing/releases"
 )
 
-// upgradeScript upgrades under the storms' load, while ranges split and merge. One node is killed first.
+// upgradeScript upgrades a cluster of the previous release under the storms' load, while ranges split and merge. One node is killed first.
 func upgradeScript() Script {
-	return Script{nodes: 4, direct: true, settings: StormSettings, play: func(r *run) error {
-		later, err := r.buildLater()
-		if err != nil {
-			return err
-		}
+	return Script{nodes: 4, direct: true, build: buildPrevious, settings: StormSettings, play: func(r *run) error {
 		r.startWorkload()
 		r.startReshaping()
-		return r.upgrade(later, r.kill)
+		return r.upgrade(r.kill)
 	}}
 }
 
 // calmUpgradeScript upgrades as the guide says, under a ledger that allows no request to fail.
 func calmUpgradeScript() Script {
-	return Script{nodes: 4, direct: true, settings: []string{"range.merge-after=2s", "range.min-bytes=8KiB"}, play: func(r *run) error {
-		later, err := r.buildLater()
-		if err != nil {
-			return err
-		}
+	return Script{nodes: 4, direct: true, build: buildPrevious, settings: []string{"range.merge-after=2s", "range.min-bytes=8KiB"}, play: func(r *run) error {
 		return r.underLedger(withArchival(r.ledgerOf(50), 2*time.Minute), func(t *traffic) error {
 			began := r.now()
-			err := r.upgrade(later, func(...*local.Node) {})
+			err := r.upgrade(func(...*local.Node) {})
 			r.measure("during the upgrade, %s", t.since(began))
 			return err
 		})
 	}}
 }
 
-// buildLater makes a program with a format of entry that this one cannot read. It needs Go, and the source.
-func (r *run) buildLater() (string, error) {
-	program, err := filepath.Abs(filepath.Join(r.cfg.Dir, "seam-later"))
-	return program, errors.Join(err, command(r.ctx, "go", "build", "-pgo=off", "-tags", "nextversion", "-o", program, "github.com/seamkv/seam/cmd/seam"))
+func buildPrevious(ctx context.Context, dir string) (string, error) {
+	return releases.Build(ctx, releases.Previous, dir)
 }
 
-// upgrade replaces every node's program, takes one back and forth, and makes that final.
-func (r *run) upgrade(later string, harm func(...*local.Node)) error {
-	nodes, earlier := r.cluster.Nodes(), r.cfg.Binary
+// upgrade replaces every node's program, takes one back and forth, and makes that final. The commands stay those of the previous release.
+func (r *run) upgrade(harm func(...*local.Node)) error {
+	nodes, earlier, later := r.cluster.Nodes(), r.cluster.Node(0).Command().Path, r.cfg.Binary
 	replace := func(n *local.Node, program string) func() error {
 		return func() error {
 			r.note("%v becomes %s", n, program)
@@ -64,7 +53,7 @@ func (r *run) upgrade(later string, harm func(...*local.Node)) error {
 		replace(nodes[0], later), replace(nodes[1], later),
 		func() error { harm(nodes[2]); return nil },
 		replace(nodes[2], later), replace(nodes[3], later),
-		func() error { return r.expectVersion(version.CompressedEntries - 1) },
+		func() error { return r.expectVersion(version.Newest - 1) },
 		replace(nodes[0], earlier),
 		func() error {
 			err := r.seam(r.ctx, nil, "upgrade")
@@ -76,23 +65,21 @@ func (r *run) upgrade(later string, harm func(...*local.Node)) error {
 			defer func() { r.measure("seam upgrade took %v", rounded(r.now()-began)) }()
 			return r.seam(r.ctx, nil, "upgrade")
 		},
-		func() error { return r.expectVersion(version.CompressedEntries) },
+		func() error { return r.expectVersion(version.Newest) },
 		func() error { return errors.Join(nodes[1].Stop(r.ctx), r.expectTooOld(nodes[1], earlier)) },
 		replace(nodes[1], later),
 	)
 }
 
-// expectVersion also writes a value that the later version compresses, and no other may.
+// expectVersion requires it of every node, and a cluster that takes a write.
 func (r *run) expectVersion(want version.Version) error {
 	return await(r.ctx, settleLimit, func(ctx context.Context) error {
-		err, compressed := r.seam(ctx, nil, "put", "~upgrade", strings.Repeat("seam", 100)), false
+		err := r.seam(ctx, nil, "put", "~upgrade", strings.Repeat("seam", 100))
 		for _, n := range r.cluster.Nodes() {
 			at := r.metric(n, "seam_cluster_version")
-			log, unread := os.ReadFile(n.Log)
-			compressed = compressed || strings.Contains(string(log), "compressing log entries")
-			err = errors.Join(err, unread, expect(at == int(want), "%v is at version %d", n, at))
+			err = errors.Join(err, expect(at == int(want), "%v is at version %d", n, at))
 		}
-		return errors.Join(err, expect(compressed == (want >= version.CompressedEntries), "at version %d, compressed entries: %v", want, compressed))
+		return err
 	})
 }
 

@@ -73,10 +73,8 @@ type Config struct {
 	//
 	// See journal/decisions/clocks.md.
 	WrongClock bool
-	// Build, with Mistakes, is the newest version that a new node can run at. With 0 the nodes have no versions.
+	// Build is the newest version that a new node can run at, and so that of a new cluster. The default is version.Newest.
 	Build version.Version
-	// Newest, without Mistakes, has the stores run at the newest version. Otherwise they write nothing that needs one.
-	Newest bool
 	// Pace is how long things take. It may be changed later, through Cluster.Pace.
 	Pace Pace
 	Log  Log
@@ -118,6 +116,9 @@ type Cluster struct {
 	follower *follower
 	// watched is set if feeds do.
 	watched bool
+
+	// tookNewest, if set, hears of each process that takes a batch which may have the newest formats.
+	tookNewest func(*process)
 
 	// corrupted is set once replicas have been given a reason to disagree.
 	corrupted bool

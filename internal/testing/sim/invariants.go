@@ -23,12 +23,10 @@ type watch struct {
 	lone map[uint64]bool
 	// descriptors holds each version of each range that anyone has shown.
 	descriptors map[[2]uint64]*seampb.Descriptor
-	// compressed is nil unless a test sets it.
-	compressed *compressed
 }
 
 func newWatch() watch {
-	return watch{make(map[uint64][]*Node), make(map[uint64]bool), make(map[[2]uint64]*seampb.Descriptor), nil}
+	return watch{make(map[uint64][]*Node), make(map[uint64]bool), make(map[[2]uint64]*seampb.Descriptor)}
 }
 
 // Every nonce begins with nonceMark, so that a write can be seen to reach a disk
@@ -41,12 +39,6 @@ func nonce(serial uint32) uint64 {
 
 // stored is told of the bytes that a node has made durable outside its state engine.
 func (w *watch) stored(n *Node, data []byte) {
-	if w.findNonces(n, data); w.compressed != nil {
-		w.compressed.synced[n] = append(w.compressed.synced[n], data...)
-	}
-}
-
-func (w *watch) findNonces(n *Node, data []byte) {
 	for {
 		i := bytes.Index(data, []byte(nonceMark))
 		if i < 0 || len(data) < i+8 {
@@ -72,9 +64,6 @@ func (w *watch) replicated(key []byte) bool {
 
 // checkStored is the first promise, at the moment of an acknowledgement.
 func (w *watch) checkStored(nonce uint64) error {
-	if w.compressed != nil {
-		w.compressed.reveal(w, nonce)
-	}
 	if n := len(w.durable[nonce]); n == 0 || n == 1 && !w.lone[nonce] {
 		return fmt.Errorf("only %d stores have made the write durable", n)
 	}
@@ -98,9 +87,6 @@ func (w *watch) checkDescriptor(d *seampb.Descriptor) error {
 
 // checkSent judges a batch as it leaves.
 func (c *Cluster) checkSent(from *process, p Packet) {
-	if c.watch.compressed != nil {
-		c.watch.compressed.sent(p.Batch)
-	}
 	if c.audit != nil && from.store != nil {
 		c.audit.sent(p)
 	}

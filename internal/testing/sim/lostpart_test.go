@@ -22,7 +22,7 @@ func (co *Coordinator) status(id []byte) (state seampb.RequestStatus_State) {
 
 func TestRecordAnswersNobodyBeforeItsLostPartIsFound(t *testing.T) {
 	t.Parallel()
-	c := startStillWith(Config{Seed: 1, Newest: true}, "a", "m")
+	c := startStillWith(Config{Seed: 1}, "a", "m")
 	defer c.Close()
 	_, archive, _, _ := c.loseALock(t)
 	other := c.NewCoordinator("Y")
@@ -37,7 +37,7 @@ func TestRecordAnswersNobodyBeforeItsLostPartIsFound(t *testing.T) {
 // One question searches only so many keys, and here more than that lie before the one that tells.
 func TestProofOfASpanDeleteGoesOnPastManyLaterKeys(t *testing.T) {
 	t.Parallel()
-	c := startStillWith(Config{Seed: 1, Newest: true}, "a", "m")
+	c := startStillWith(Config{Seed: 1}, "a", "m")
 	defer c.Close()
 	other := c.NewCoordinator("Y")
 	done := &seampb.Txn{RequestId: []byte("c"), Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: []byte("m"), End: []byte("x")}}}
@@ -65,7 +65,7 @@ func TestProofOfASpanDeleteGoesOnPastManyLaterKeys(t *testing.T) {
 
 func TestRecordAnswersThoughItsKeysHaveChangedSince(t *testing.T) {
 	t.Parallel()
-	c := startStillWith(Config{Seed: 1, Newest: true}, "a", "m")
+	c := startStillWith(Config{Seed: 1}, "a", "m")
 	defer c.Close()
 	co, archive := c.NewCoordinator("X"), adding("c")
 	archive.RequestId, archive.Then = []byte("b"), append(archive.Then, &seampb.Step{Kind: seampb.Step_DELETE, Key: []byte("d"), End: []byte("l")})
@@ -81,7 +81,7 @@ func TestRecordAnswersThoughItsKeysHaveChangedSince(t *testing.T) {
 
 func TestCrowdOfRepeatsAsksEachRangeOnceAndNoneIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startStillWith(Config{Seed: 1, Newest: true}, "a", "m")
+	c := startStillWith(Config{Seed: 1}, "a", "m")
 	defer c.Close()
 	c.LearnRoutes()
 	co, payment := c.NewCoordinator("X"), &seampb.Txn{RequestId: []byte("b")}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/store"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/membership/quarantine"
@@ -157,9 +155,7 @@ func (p *process) seek() {
 	}
 	m.Publish(&membership.Facts{Incarnation: m.self.Incarnation, Usage: &membership.Usage{Syncs: p.store.Syncs()}}, p.Wall())
 	m.Notice(p.directory.Span(keys.Span{}, 0))
-	if c.config.Build != 0 {
-		m.Upgrade(m.View(c.time()))
-	}
+	m.Upgrade(m.View(c.time()))
 	if p.store.Unrecorded() == 0 {
 		m.Recorded()
 	}
@@ -303,12 +299,11 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 	if err != nil {
 		return nil, err
 	}
-	versions := membership.Versions{Newest: cmp.Or(n.build, c.config.Build)}
+	versions := membership.Versions{Oldest: version.Oldest, Newest: p.versions.Newest}
 	if err := saved.CheckVersion(versions); err != nil {
 		c.Logf("%s: %v", n.Name, err)
 		return nil, errRefused
 	}
-	config.Versions = storeenv.Versions{Newest: versions.Newest, Cluster: func() version.Version { return p.member.View(c.time()).Version }}
 	config.Affiliation = saved.Affiliation()
 	config.Doubtful = func(sole bool) bool { return p.member.Doubtful(p.member.View(c.time()), sole) }
 	config.Disks = disks{p}

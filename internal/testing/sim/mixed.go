@@ -10,8 +10,8 @@ import (
 // FirstMixedSeed and the billion seeds after it combine the faults that the other bands keep apart.
 const FirstMixedSeed = 6_000_000_000
 
-// FirstNewestSeed and the seeds after it repeat the bands at the newest cluster version. Those before it have none.
-const FirstNewestSeed = 100_000_000_000
+// FirstOldestSeed and the seeds after it repeat the bands at the oldest cluster version. Those before it are at the newest.
+const FirstOldestSeed = 100_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
@@ -31,7 +31,7 @@ var mixes = []mix{
 
 // mixOf says what a seed's band has it play.
 func mixOf(seed uint64) mix {
-	switch seed %= FirstNewestSeed; {
+	switch seed %= FirstOldestSeed; {
 	case seed/1e9 == FirstMixedSeed/1e9:
 		return mixes[seed%uint64(len(mixes))]
 	case seed/1e9 == FirstPinSeed/1e9:
@@ -60,10 +60,10 @@ func (m mix) configure(config Config) Config {
 		// an old copy of a sole voter, and here none is handed out.
 		config.Nodes = max(config.Nodes, placement.Replication)
 	}
-	if config.Newest = config.Seed >= FirstNewestSeed; config.Newest && m.mistakes {
-		config.Build = version.Newest
+	if config.Seed >= FirstOldestSeed {
+		config.Build = version.Oldest
 	}
-	if config.Seed%FirstNewestSeed/1e9 == FirstMixedSeed/1e9 { // whose remainder has picked the mix
+	if config.Seed%FirstOldestSeed/1e9 == FirstMixedSeed/1e9 { // whose remainder has picked the mix
 		config.ReconcileShare = time.Duration(config.Seed/uint64(len(mixes))%2) * time.Second
 	}
 	if config.Queues = m.queues; m.queues {

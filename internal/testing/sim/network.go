@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -245,6 +246,7 @@ func (c *Cluster) carry(p Packet) {
 		lane = &l.bulkClear
 	}
 	sender := p.From.process
+	newest := c.tookNewest != nil && sender != nil && sender.versions.MayWrite(version.Newest)
 	for more := true; more; more = c.chance(c.Pace.Repeat) {
 		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks) + p.To.turn()
 		if l.slow != (Delay{}) {
@@ -256,11 +258,11 @@ func (c *Cluster) carry(p Packet) {
 			at = max(at, *lane)
 			*lane = at
 		}
-		c.After(at-c.now, func() { c.deliver(p.From, p.To, sender, data) })
+		c.After(at-c.now, func() { c.deliver(p.From, p.To, sender, data, newest) })
 	}
 }
 
-func (c *Cluster) deliver(from, to *Node, sender *process, data []byte) {
+func (c *Cluster) deliver(from, to *Node, sender *process, data []byte, newest bool) {
 	p := to.process
 	if p == nil {
 		return
@@ -273,6 +275,8 @@ func (c *Cluster) deliver(from, to *Node, sender *process, data []byte) {
 		}
 		if !p.takes(sender, b) {
 			return
+		} else if newest {
+			c.tookNewest(p)
 		}
 		if chunk := b.Transfer.GetChunk(); len(chunk) > 0 && c.chance(c.Pace.Damage) {
 			chunk[c.rnd.IntN(len(chunk))] ^= 1 << c.rnd.IntN(8)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -43,6 +44,8 @@ type process struct {
 	store *store.Store
 	born  time.Duration
 	ended bool
+	// versions are those that its store may use.
+	versions storeenv.Versions
 	// failure may be set by the state engine's goroutines.
 	failure atomic.Pointer[error]
 	dying   bool
@@ -96,9 +99,8 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		Recoverer: recovery.New(recovering{p.coordinator}), Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies,
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
 	}
-	if c.config.Newest {
-		config.Versions = storeenv.Versions{Newest: version.Newest, Cluster: func() version.Version { return version.Newest }}
-	}
+	p.versions = storeenv.Versions{Newest: cmp.Or(n.build, c.config.Build, version.Newest), Cluster: p.clusterVersion}
+	config.Versions = p.versions
 	if c.config.UnevenWorkers {
 		config.Workers = 1 + int(config.Seed%3)
 		config.AlwaysLate = config.Seed%2 == 0
@@ -327,3 +329,11 @@ func (w syncCounterOf) SetPeak(peak uint64) {
 }
 
 var _ store.PeakCounter = syncCounterOf{}
+
+// clusterVersion is that of the build, unless the process runs the membership protocol.
+func (p *process) clusterVersion() version.Version {
+	if p.member == nil {
+		return p.versions.Newest
+	}
+	return p.member.View(p.c.time()).Version
+}

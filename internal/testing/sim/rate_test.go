@@ -8,13 +8,12 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/base/version"
 )
 
 func TestFloodedRangeGivesOutTimestampsThatADoubleHolds(t *testing.T) {
 	t.Parallel()
 	const callers, writes = 2000, 45_000
-	c := New(Config{Nodes: 3, Settings: settings.Default(), Still: true, Keys: []string{"a", "z"}, Mistakes: true, Build: version.Strict})
+	c := New(Config{Nodes: 3, Settings: settings.Default(), Still: true, Keys: []string{"a", "z"}, Mistakes: true})
 	defer c.Close()
 	c.RunFor(10 * time.Second) // in which it reaches that version
 	sent, answered := 0, 0

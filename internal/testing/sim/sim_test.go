@@ -34,11 +34,11 @@ func TestLoggingDoesNotChangeARun(t *testing.T) {
 	}
 }
 
-func TestStormsAtTheNewestVersion(t *testing.T) {
+func TestStormsAtTheOldestVersion(t *testing.T) {
 	t.Parallel()
 	var seeds []uint64
 	for _, band := range []uint64{0, FirstMistakeSeed, FirstTxnSeed, FirstPolicySeed, FirstQueueSeed} {
-		seeds = slices.AppendSeq(seeds, Seeds(FirstNewestSeed+band, 2))
+		seeds = slices.AppendSeq(seeds, Seeds(FirstOldestSeed+band, 2))
 	}
 	runSeeds(t, seeds, false)
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/testing/sim/oracle"
 	"github.com/seamkv/seam/internal/txn/coordinator"
 	"github.com/seamkv/seam/internal/txn/steps"
@@ -328,7 +327,6 @@ func (co *Coordinator) submit(t *seampb.Txn, judged *oracle.Txn, limit time.Dura
 		return call.Call
 	}
 	own.Caller, own.Arrived, own.Deadline = call, c.now, call.deadline
-	own.Strict = c.config.Newest || c.config.Build >= version.Strict
 	co.awake(func() {
 		co.logic.Submit(own)
 		co.advanceBy(c.now)

@@ -2,13 +2,12 @@ package sim
 
 import (
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 )
 
@@ -16,9 +15,11 @@ import (
 type upgrade struct {
 	c            *Cluster
 	final, ended bool
+	// committed are the processes that have been sent the later formats.
+	committed map[*process]bool
 }
 
-const earlierBuild, laterBuild = version.CompressedEntries - 1, version.CompressedEntries
+const earlierBuild, laterBuild = version.Newest - 1, version.Newest
 
 func (u *upgrade) install(n *Node, build version.Version) {
 	if n.build = build; n.process != nil {
@@ -46,35 +47,41 @@ func (u *upgrade) step() {
 	}
 }
 
-// A replica halts at an entry that its build cannot read, and that fails any run.
+// checkFolder requires that the earlier build would refuse the folder of a process that may be sent the later formats.
+func (u *upgrade) checkFolder(p *process) {
+	if u.committed[p] {
+		return
+	}
+	u.committed[p] = true
+	if saved, err := membership.Load(p.disk, ""); err == nil && saved.CheckVersion(membership.Versions{Newest: earlierBuild}) == nil {
+		u.c.Failf("%s takes a batch of the later version, and the earlier build opens its folder", p.node.Name)
+	}
+}
+
 func TestRollingUpgradeDuringAStorm(t *testing.T) {
 	t.Parallel()
 	for seed := range Seeds(FirstMistakeSeed, 6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			var log strings.Builder
-			err := playUpgrade(seed, &log)
+			err := playUpgrade(seed)
 			for further := seed + 1000; err == errSalvaged && further <= seed+5000; further += 1000 { // that storm has ended its cluster
-				log.Reset()
-				err = playUpgrade(further, &log)
+				err = playUpgrade(further)
 			}
 			if err != nil {
 				t.Fatal(err)
-			} else if !strings.Contains(log.String(), "compressing log entries") {
-				t.Error("the new format was never used")
 			}
 		})
 	}
 }
 
-func playUpgrade(seed uint64, log io.Writer) error {
+func playUpgrade(seed uint64) error {
 	config := mix{mistakes: true, transactions: true}.configure(randomConfig(seed))
 	rough := config.Pace
-	config.Pace, config.Build, config.Log = Calm, earlierBuild, Log{To: log}
+	config.Pace, config.Build = Calm, earlierBuild
 	c := New(config)
 	defer c.Close()
-	c.watch.compressed = &compressed{map[string][]byte{}, map[*Node][]byte{}}
-	u := &upgrade{c: c}
+	u := &upgrade{c: c, committed: map[*process]bool{}}
+	c.tookNewest = u.checkFolder
 	c.Pace, c.config.Pace = rough, rough
 	c.After(time.Second, u.step)
 	c.After(9*time.Second, func() { u.ended = true })
@@ -89,7 +96,7 @@ func playUpgrade(seed uint64, log io.Writer) error {
 	c.runStorm(newStorm(c, map[*identity]*disk.Disk{}), 12*time.Second)
 
 	w := newWorkload(c)
-	w.valueBytes = 200 // large enough to be compressed
+	w.valueBytes = 200
 	w.start()
 	if !c.RunUntil(time.Minute, func() bool {
 		return !slices.ContainsFunc(c.running(), func(n *Node) bool {
@@ -103,6 +110,8 @@ func playUpgrade(seed uint64, log io.Writer) error {
 	c.RunFor(3 * time.Second)
 	if w.stopped = true; c.err != nil {
 		return c.err
+	} else if len(u.committed) == 0 {
+		c.Failf("the later formats were never allowed")
 	}
 	n := c.running()[0]
 	if u.install(n, earlierBuild); n.process != nil {

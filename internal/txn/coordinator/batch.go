@@ -344,7 +344,7 @@ func (l *slot) write(kind seampb.Step_Kind, value []byte, place uint32) {
 // record keeps the outcome under the request ID, even if it is a decline (R32).
 func (t *Transaction) record(b *batch) {
 	l, call, from := t.uses[t.plan.Name].slot, t.plan.Txn, len(b.room)
-	if t.Strict && !call.Generated { // nobody asks about an ID that a client has made up
+	if !call.Generated { // nobody asks about an ID that a client has made up
 		o := &t.run.Outcome
 		o.Effects = make([]byte, 0, t.plan.EffectBytes())
 		for e := range t.plan.Effects(o) {

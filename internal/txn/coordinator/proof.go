@@ -93,7 +93,7 @@ func (c *Coordinator) Prove(recorded *seampb.RequestStatus, admin bool, respond 
 func (s *session) answerOnceProved(t *Transaction, first *seampb.Outcome, replayed bool) {
 	p := &proof{timestamp: first.Timestamp, admin: t.Admin, deadline: t.Deadline}
 	for e := range t.plan.Effects(first) {
-		if t.Strict && e.Did != steps.Named && !t.grantSettles(e, first.Timestamp) {
+		if e.Did != steps.Named && !t.grantSettles(e, first.Timestamp) {
 			p.left = append(p.left, e)
 		}
 	}

@@ -23,8 +23,6 @@ type Transaction struct {
 	Share uint16
 	// Admin has it served by a cluster that awaits "seam open".
 	Admin bool
-	// Strict is set if the cluster is at version.Strict, whose ranges can be asked about effects.
-	Strict bool
 	// These are times of the cluster's Mono.
 	Arrived, Deadline time.Duration
 	// Each page that it reads of its spans puts the deadline off, up to SurveyDeadline. Another try would only read them again.

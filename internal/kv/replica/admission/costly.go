@@ -5,14 +5,13 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
-// From version.Strict on, only the leader puts writes off, and before it proposes them. So a replica whose data differs
+// Only the leader puts writes off, and before it proposes them. So a replica whose data differs
 // cannot leave out a write that another has acknowledged. An estimate that is too low costs only time.
 
 // largeValue is the least that is worth allowing for while it is under way.
@@ -38,13 +37,13 @@ func (q *Queue) withoutCostly(calls []Call) (_, costly []Call) {
 			}
 		}
 	}
-	strict, bytes, examined := q.env.Versions.MayWrite(version.Strict), 0, 0
+	bytes, examined := 0, 0
 	_ = q.env.Engine.Fetch(func(b *mvcc.Batch) error {
 		calls = slices.DeleteFunc(calls, func(c Call) bool {
 			w := c.Request.Write
 			if w.Step != nil {
 				return false
-			} else if examined > apply.MaxHandled && strict {
+			} else if examined > apply.MaxHandled {
 				costly = append(costly, c)
 				return true
 			}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -33,8 +32,6 @@ func (q *Queue) handleWrite(c Call) {
 		q.awaitTime(c)
 	case w.Step != nil:
 		q.handleStep(c)
-	case w.Subject != nil && !q.env.Versions.MayWrite(version.Strict):
-		q.refuse(c, seampb.Error_REFUSED, "the question needs cluster version 3")
 	case w.Replay && w.Born > max(now+seampb.ClockMargin, q.machine.Data.Closed) && !q.env.Peers.Future(w.Born):
 		c.blameless = true
 		q.awaitTime(c) // a refusal of its birth would be final
@@ -110,7 +107,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 	for len(calls) > 0 && !q.raft.MustWaitForRoom() {
 		p := newProposal(now, min(len(calls), entryCalls))
 		writes, named := &p.writes, false
-		writes.Strict = q.env.Versions.MayWrite(version.Strict)
+		writes.Strict = true
 		for i := range calls {
 			w := calls[i].Request.Write
 			if p.bytes >= fullAt && (w.Step == nil || calls[i-1].waiting == nil) { // a step stays with its riders

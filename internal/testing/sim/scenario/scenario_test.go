@@ -16,7 +16,7 @@ import (
 var trace = flag.String("trace", "", "print the stores' logs, and the packets that match this regular expression")
 
 // TestScripts runs the files in testdata; -rewrite records their output. Each
-// begins with "cluster", which takes nodes, zones, workers, seed, cold, policies, newest and any setting. The
+// begins with "cluster", which takes nodes, zones, workers, seed, cold, policies and any setting. The
 // body of that directive, and of each "do" after it, is commands.
 func TestScripts(t *testing.T) {
 	t.Parallel()
@@ -83,8 +83,6 @@ func configure(t *testing.T, d *datadriven.TestData) sim.Config {
 			config.Zones, err = strconv.Atoi(value)
 		case "policies":
 			config.Policies, err = strconv.ParseBool(value)
-		case "newest":
-			config.Newest, err = strconv.ParseBool(value)
 		case "cold":
 			config.Cold, err = strconv.ParseBool(value)
 		case "seed":

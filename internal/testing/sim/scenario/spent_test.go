@@ -63,7 +63,7 @@ func TestRangeOfFiveShedsItsTailThoughTheLongestFollowerIsNoHeir(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config := Config()
-			config.Nodes, config.Policies, config.Newest = 5, true, true
+			config.Nodes, config.Policies = 5, true
 			s := start(t, config)
 			do(t, s, "replicas 5", "run 5s", "settle", "put a 1", "put b 1", "transfer a A", "run 2s")
 			do(t, s, "hold late ^A>"+fault.late+" r1 MsgApp", "drop deaf >"+fault.deaf+" r1 MsgTimeoutNow", "begin w on A put c 1", "run 50ms")
