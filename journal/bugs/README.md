@@ -516,7 +516,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Deleted data could keep its space after a restart](space-stays-after-a-restart.md) | |
 | [A stop hid what a drill of ef3e152a had written](upgrade-drill-then-stop.md) | |
 | [Images from before the first backup took over ef3e152a's backups](upgrade-images-older-than-the-job.md) | |
-| [A backup that ef3e152a wrote through a link can pass for a copy's](upgrade-link-moved-on.md) | open |
+| [A backup that ef3e152a wrote through a link can pass for a copy's](upgrade-link-moved-on.md) | a step of the upgrade |
 | [A bad last page of every log passed for a torn write](bug-bad-last-page.md) | `tail-lost-with-its-mark` |
 | [A lone node that has reopened once did not reopen for a mended page](bug-lone-reopens-once.md) | |
 | [A salvage drops the keys behind a bad page that parity could rebuild](bug-salvage-ignores-parity.md) | |
@@ -583,7 +583,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Hourly backups to dated places forked a nightly one](two-schedules-fork.md) | |
 | [An audit entry that no disk had saved passed for safe](unsaved-entry-counts-as-a-copy.md) | |
 | [A refused backup left no fork, though a drill had written to the place](upgrade-drill-in-a-stopped-place.md) | |
-| [A following job that lacked proof ended for good](upgrade-during-first-full.md) | `upgrade-link-moved-on` |
+| [A following job that lacked proof ended for good](upgrade-during-first-full.md) | a step of the upgrade |
 | [A waiting drill took the place that the real cluster had adopted](adopt-lets-drill-in.md) | |
 | [A cluster took the backups of its own stopped job for a copy's](upgrade-moved-place.md) | |
 | [A rehearsal of the upgrade took over ef3e152a's backups after a stop](upgrade-rehearsal-takes-the-place.md) | |

@@ -1,6 +1,6 @@
 # A backup that ef3e152a wrote through a link can pass for a copy's
 
-This bug is open.
+It is no longer counted as a bug, but as a step of the upgrade from 0.2 (ef3e152a). The refusal gives no wrong answer, and its error names the remedy.
 
 **Found by** the independent test of the fixes to backups.
 
@@ -24,4 +24,6 @@ Both have the same records, and see the same files. These ways to go on were wei
 
 The file may name any later time, and ef3e152a ignores it. So [the upgrade's steps](../../docs/upgrading.md#places-whose-backups-were-stopped) have it made beforehand. On three real nodes, no backup then failed.
 
-**The test.** `TestStoppedJobOfAnotherNameIsNoCopy` is expected to fail.
+**Release 0.4 changes nothing here.** It ends support for nodes of 0.2, but the missing fact is in what 0.2 left on disk, so the two clusters above still look alike.
+
+**The test** is `TestUnprovenPlaceIsForkedUntilItIsAdopted`. The expected failure, `TestStoppedJobOfAnotherNameIsNoCopy`, demanded the opposite for the same files, and is gone.
