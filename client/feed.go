@@ -28,18 +28,22 @@ type Change = impl.Change
 //		// Changes are in order of timestamp, and then of key. There may be none.
 //		Changes []Change
 //		// Checkpoint says that every change through this timestamp has now been given, and no later one. So a copy that
-//		// is kept up to here equals a scan at it, and has no half of a transaction. Save it with the copy, and resume After it.
+//		// is kept up to here equals a scan at it, and has no half of a transaction.
 //		//
 //		// It is 0 if one timestamp has more changes than the feed may hold, as a large span delete can. The next batch goes on with them.
 //		Checkpoint int64
+//		// Position is the checkpoint and its cluster, or empty if that is 0. Save it with the copy, and resume from it.
+//		Position string
 //	}
 type ChangeBatch = impl.ChangeBatch
 
 // WatchOptions say where a feed begins, and what it carries.
 //
 //	struct {
-//		// After is a checkpoint, or any other timestamp, such as a scan's. The feed has the changes that are later.
-//		// If it is 0, the feed has no write that was acknowledged before the call, and all that are sent after its first batch.
+//		// Position resumes a feed from that of an earlier batch. Any other cluster refuses it with [ErrOtherCluster].
+//		Position string
+//		// After begins a feed after a timestamp, such as a scan's, in place of Position. With neither, the feed
+//		// has no write that was acknowledged before the call, and all that are sent after its first batch.
 //		After int64
 //		// Previous asks for the value that each change replaced. It is off by default, since it costs the
 //		// nodes a lookup for each change (journal/decisions/feed.md). Set it if the reader keeps no copy of its own.

@@ -13,8 +13,8 @@ type RequestState = impl.RequestState
 
 // The states of a request ID.
 const (
-	// RequestAbsent means that no write to the key, or without a key no transaction, was decided under
-	// the ID within request.keep. One may still be on its way.
+	// RequestAbsent means that no write to the key, or no transaction, whichever was asked about, was
+	// decided under the ID within request.keep. One may still be on its way.
 	RequestAbsent = impl.RequestAbsent
 	// RequestApplied means that the request did what it asked for. Of a chain, some mutation ran.
 	RequestApplied = impl.RequestApplied
@@ -27,7 +27,7 @@ const (
 	RequestUnknown = impl.RequestUnknown
 )
 
-// RequestStatus is the answer of [Client.RequestStatus].
+// RequestStatus is the answer of [Client.TransactionStatus] and [Client.RequestStatus].
 //
 //	struct {
 //		State RequestState
@@ -36,16 +36,16 @@ const (
 //	}
 type RequestStatus = impl.RequestStatus
 
-// RequestStatus says what became of a [RequestID] or a [DatedRequestID], and changes nothing.
-//
-// The key is that of a single write, the start of a span delete, or empty for a transaction. If the key has no
-// such ID, but a transaction with it names the key, the question is [ErrInvalid]. If one may, the state is [RequestUnknown].
-func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
-	return (*impl.Client)(c).RequestStatus(ctx, key, id)
+// TransactionStatus says what became of a transaction's [RequestID] or [DatedRequestID], and changes nothing.
+// It knows nothing of writes that were not transactions, such as those of [Client.Add].
+func (c *Client) TransactionStatus(ctx context.Context, id WriteOption) (RequestStatus, error) {
+	return (*impl.Client)(c).TransactionStatus(ctx, id)
 }
 
-// KeyRequestStatus is [Client.RequestStatus] for a single write or a span delete alone. It looks for
-// no transaction, and an empty key is the start of a span that was deleted [FromStart].
-func (c *Client) KeyRequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
-	return (*impl.Client)(c).KeyRequestStatus(ctx, key, id)
+// RequestStatus says what became of the [RequestID] or [DatedRequestID] of a write to one key, or of a span delete that
+// starts at the key, and changes nothing. The key may be empty only with [FromStart].
+//
+// If the key has no such ID, but a transaction with it names the key, the question is [ErrInvalid]. If one may, the state is [RequestUnknown].
+func (c *Client) RequestStatus(ctx context.Context, key []byte, options ...WriteOption) (RequestStatus, error) {
+	return (*impl.Client)(c).RequestStatus(ctx, key, options...)
 }

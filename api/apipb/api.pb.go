@@ -84,7 +84,7 @@ type RequestStatusResponse_State int32
 const (
 	// The cluster may have forgotten the ID.
 	RequestStatusResponse_UNKNOWN RequestStatusResponse_State = 0
-	// No write to the key, or without a key no transaction, has been decided under the ID, within the time that IDs are kept. One may still be on its way.
+	// No write to the key, or no transaction, whichever was asked about, has been decided under the ID within the time that IDs are kept. One may still be on its way.
 	RequestStatusResponse_ABSENT  RequestStatusResponse_State = 1
 	RequestStatusResponse_APPLIED RequestStatusResponse_State = 2
 	// A condition failed, or an add could not be done. After a failed condition, the operations of otherwise may have run.
@@ -165,7 +165,9 @@ const (
 	Error_PERMISSION_DENIED   Error_Reason = 11
 	Error_TIMESTAMP_TOO_OLD   Error_Reason = 12
 	Error_TIMESTAMP_IN_FUTURE Error_Reason = 13
-	Error_NOT_FOUND           Error_Reason = 14
+	// A feed's position is from another cluster, such as the one whose backup this one was restored from.
+	Error_OTHER_CLUSTER Error_Reason = 17
+	Error_NOT_FOUND     Error_Reason = 14
 )
 
 // Enum value maps for Error_Reason.
@@ -187,6 +189,7 @@ var (
 		11: "PERMISSION_DENIED",
 		12: "TIMESTAMP_TOO_OLD",
 		13: "TIMESTAMP_IN_FUTURE",
+		17: "OTHER_CLUSTER",
 		14: "NOT_FOUND",
 	}
 	Error_Reason_value = map[string]int32{
@@ -206,6 +209,7 @@ var (
 		"PERMISSION_DENIED":    11,
 		"TIMESTAMP_TOO_OLD":    12,
 		"TIMESTAMP_IN_FUTURE":  13,
+		"OTHER_CLUSTER":        17,
 		"NOT_FOUND":            14,
 	}
 )
@@ -727,12 +731,14 @@ type WatchRequest struct {
 	EndBytes   []byte `protobuf:"bytes,4,opt,name=end_bytes,json=endBytes,proto3" json:"end_bytes,omitempty"`
 	// The keys that begin with this, in place of start and end.
 	Prefix string `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Begins after this checkpoint, or any other timestamp. Without it, the feed begins now.
+	// Begins after this timestamp, such as a scan's. With neither after nor position, the feed begins now.
 	After *int64 `protobuf:"varint,6,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// Also gives the item that each change replaced.
 	ReturnPrevious bool `protobuf:"varint,7,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Resumes from the position of an earlier response, in place of after. Any other cluster answers OTHER_CLUSTER.
+	Position      *string `protobuf:"bytes,8,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -814,6 +820,13 @@ func (x *WatchRequest) GetReturnPrevious() bool {
 	return false
 }
 
+func (x *WatchRequest) GetPosition() string {
+	if x != nil && x.Position != nil {
+		return *x.Position
+	}
+	return ""
+}
+
 // The first has no changes, and its checkpoint is where the feed begins.
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -821,7 +834,9 @@ type WatchResponse struct {
 	Changes []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Every change through this timestamp has now been sent, and no later one. It is 0 if the
 	// next response goes on with the same timestamp: a transaction may then be half sent.
-	Checkpoint    int64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint int64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The checkpoint and its cluster, as text to save and resume from. It is empty if the checkpoint is 0.
+	Position      string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +883,13 @@ func (x *WatchResponse) GetCheckpoint() int64 {
 		return x.Checkpoint
 	}
 	return 0
+}
+
+func (x *WatchResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
 }
 
 // What one write did to one key.
@@ -2220,13 +2242,16 @@ func (x *BatchCommitResponse) GetOutcomes() []*BatchCommitResponse_Outcome {
 	return nil
 }
 
+// It needs either a key or transaction, since the two kinds of request keep their IDs in different places.
 type RequestStatusRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RequestId   string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	RequestDate int64                  `protobuf:"varint,2,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
-	// The key of a put, an add or a delete. Leave it out for a transfer or a transaction, or the answer is INVALID.
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	KeyBytes      []byte `protobuf:"bytes,4,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	// Asks about a put, an add or a delete of this key. It is INVALID if only a transaction with the ID names the key.
+	Key      string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes []byte `protobuf:"bytes,4,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	// Asks about a transfer or a transaction.
+	Transaction   bool `protobuf:"varint,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2287,6 +2312,13 @@ func (x *RequestStatusRequest) GetKeyBytes() []byte {
 		return x.KeyBytes
 	}
 	return nil
+}
+
+func (x *RequestStatusRequest) GetTransaction() bool {
+	if x != nil {
+		return x.Transaction
+	}
+	return false
 }
 
 type RequestStatusResponse struct {
@@ -2927,7 +2959,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12'\n" +
 	"\x05items\x18\x02 \x03(\v2\x11.seam.api.v1.ItemR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xda\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x88\x02\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x1f\n" +
 	"\vstart_bytes\x18\x02 \x01(\fR\n" +
@@ -2936,13 +2968,16 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\tend_bytes\x18\x04 \x01(\fR\bendBytes\x12\x16\n" +
 	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12\x19\n" +
 	"\x05after\x18\x06 \x01(\x03H\x00R\x05after\x88\x01\x01\x12'\n" +
-	"\x0freturn_previous\x18\a \x01(\bR\x0ereturnPreviousB\b\n" +
-	"\x06_after\"^\n" +
+	"\x0freturn_previous\x18\a \x01(\bR\x0ereturnPrevious\x12\x1f\n" +
+	"\bposition\x18\b \x01(\tH\x01R\bposition\x88\x01\x01B\b\n" +
+	"\x06_afterB\v\n" +
+	"\t_position\"z\n" +
 	"\rWatchResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.seam.api.v1.ChangeR\achanges\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\x03R\n" +
-	"checkpoint\"x\n" +
+	"checkpoint\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\"x\n" +
 	"\x06Change\x12%\n" +
 	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemR\x04item\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12-\n" +
@@ -3113,13 +3148,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\v2\x12.seam.api.v1.ErrorH\x01R\x05error\x88\x01\x01B\f\n" +
 	"\n" +
 	"_committedB\b\n" +
-	"\x06_error\"\x87\x01\n" +
+	"\x06_error\"\xa9\x01\n" +
 	"\x14RequestStatusRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
 	"\frequest_date\x18\x02 \x01(\x03R\vrequestDate\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x04 \x01(\fR\bkeyBytes\"\xbf\x01\n" +
+	"\tkey_bytes\x18\x04 \x01(\fR\bkeyBytes\x12 \n" +
+	"\vtransaction\x18\x05 \x01(\bR\vtransaction\"\xbf\x01\n" +
 	"\x15RequestStatusResponse\x12>\n" +
 	"\x05state\x18\x01 \x01(\x0e2(.seam.api.v1.RequestStatusResponse.StateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"H\n" +
@@ -3129,14 +3165,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aAPPLIED\x10\x02\x12\f\n" +
 	"\bDECLINED\x10\x03\x12\v\n" +
-	"\aPARTIAL\x10\x04\"\xca\x04\n" +
+	"\aPARTIAL\x10\x04\"\xdd\x04\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\x05index\x18\x03 \x01(\x05H\x00R\x05index\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x04 \x01(\x03H\x01R\x05total\x88\x01\x01\x12!\n" +
 	"\ttimestamp\x18\x05 \x01(\x03H\x02R\ttimestamp\x88\x01\x01\x12\x1f\n" +
-	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xca\x02\n" +
+	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xdd\x02\n" +
 	"\x06Reason\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14REQUEST_ID_FORGOTTEN\x10\x01\x12\x0f\n" +
@@ -3156,7 +3192,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x12\x15\n" +
 	"\x11PERMISSION_DENIED\x10\v\x12\x15\n" +
 	"\x11TIMESTAMP_TOO_OLD\x10\f\x12\x17\n" +
-	"\x13TIMESTAMP_IN_FUTURE\x10\r\x12\r\n" +
+	"\x13TIMESTAMP_IN_FUTURE\x10\r\x12\x11\n" +
+	"\rOTHER_CLUSTER\x10\x11\x12\r\n" +
 	"\tNOT_FOUND\x10\x0eB\b\n" +
 	"\x06_indexB\b\n" +
 	"\x06_totalB\f\n" +

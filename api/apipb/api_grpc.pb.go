@@ -60,9 +60,9 @@ type SeamClient interface {
 	Commit(ctx context.Context, in *Transaction, opts ...grpc.CallOption) (*CommitResponse, error)
 	// Runs up to 1,000 independent transactions, in any order, with a result for each.
 	BatchCommit(ctx context.Context, in *BatchCommitRequest, opts ...grpc.CallOption) (*BatchCommitResponse, error)
-	// Says what became of a request ID.
+	// Says what became of the request ID of a transaction, or of a write to one key.
 	RequestStatus(ctx context.Context, in *RequestStatusRequest, opts ...grpc.CallOption) (*RequestStatusResponse, error)
-	// Streams every change to a span, once and in order. If the stream breaks, ask any node for those after the last checkpoint.
+	// Streams every change to a span, once and in order. If the stream breaks, give any node the last position.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
 }
 
@@ -215,9 +215,9 @@ type SeamServer interface {
 	Commit(context.Context, *Transaction) (*CommitResponse, error)
 	// Runs up to 1,000 independent transactions, in any order, with a result for each.
 	BatchCommit(context.Context, *BatchCommitRequest) (*BatchCommitResponse, error)
-	// Says what became of a request ID.
+	// Says what became of the request ID of a transaction, or of a write to one key.
 	RequestStatus(context.Context, *RequestStatusRequest) (*RequestStatusResponse, error)
-	// Streams every change to a span, once and in order. If the stream breaks, ask any node for those after the last checkpoint.
+	// Streams every change to a span, once and in order. If the stream breaks, give any node the last position.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
 	mustEmbedUnimplementedSeamServer()
 }

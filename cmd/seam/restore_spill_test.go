@@ -28,7 +28,7 @@ func TestSpilledRequestKeepsItsAnswerThroughADoubt(t *testing.T) {
 			_, err := kv.Add(ctx, key, 1, client.DatedRequestID(fmt.Sprint(total), date))
 			must(t, err)
 		}
-		status, _ := kv.RequestStatus(ctx, nil, client.RequestID(string(plan.SpillID(key, fmt.Append(nil, total)))))
+		status, _ := kv.TransactionStatus(ctx, client.RequestID(string(plan.SpillID(key, fmt.Append(nil, total)))))
 		return status.State == client.RequestApplied
 	})
 	dir := t.TempDir()

@@ -358,7 +358,11 @@ func TestNoRecordAnswersForKeysThatAnotherRangeMayHaveLost(t *testing.T) {
 	defer app.Close()
 	expect := func(key, id string, want client.RequestState) {
 		t.Helper()
-		if got, err := app.RequestStatus(t.Context(), []byte(key), client.RequestID(id)); err != nil || got.State != want {
+		got, err := app.TransactionStatus(t.Context(), client.RequestID(id))
+		if key != "" {
+			got, err = app.RequestStatus(t.Context(), []byte(key), client.RequestID(id))
+		}
+		if err != nil || got.State != want {
 			t.Errorf("%s is %v, want %v: %v", id, got.State, want, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,25 +27,28 @@ of timestamp. An empty START or END is that end of the keyspace. A span delete i
 deletion of each key that had a value. The command waits out any failure of nodes.
 
 A checkpoint says that all changes through its timestamp have been printed, so no
-transaction is half there. The first line is one. To go on later, give the last
-checkpoint as --from, and drop any lines that came after it. That works for
-history.keep, or for as long as a pin keeps it.
+transaction is half there. The first line is one. Each ends with a position, which also
+names the cluster. To go on later, give the last position as --from, and drop any lines
+that came after it. That works for history.keep, or for as long as a pin keeps it.
+Any other cluster, such as one that was restored from this one's backup, refuses it.
 
 With --json, keys and values are spelled as "seam export" spells them: as text, or in
 "key_base64" and "value_base64" if they are not UTF-8. Without it, unprintable bytes are \xNN.`,
 		Example: "  seam watch --prefix acct/\n  seam watch '' '' --from -1m --json",
 	}
-	from := new(moment)
-	cmd.Flags().Var(from, "from", "begin after a timestamp, a time ago such as -2s, or an RFC 3339 time (default now)")
+	from := new(feedStart)
+	cmd.Flags().Var(from, "from", "resume from a position, or begin after a timestamp, a time ago such as -2s, or an RFC 3339 time (default now)")
 	var bounds spanArgs
 	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
 		span, out := bounds.span(args), changePrinter{Writer: bufio.NewWriterSize(s.out, 256<<10), json: s.json}
-		for batch, err := range c.Watch(ctx, span.Start, span.End, client.WatchOptions{After: from.resolve(c.Now())}) {
+		for batch, err := range c.Watch(ctx, span.Start, span.End, client.WatchOptions{Position: from.position, After: from.resolve(c.Now())}) {
 			switch {
 			case err == nil:
 				err = out.print(batch)
 			case errors.Is(ctx.Err(), context.Canceled):
 				return nil
+			case errors.Is(err, client.ErrOtherCluster):
+				err = fmt.Errorf("%w; check --endpoints, or after a restore, copy the keys again", err)
 			case errors.Is(err, client.ErrTooOld):
 				err = fmt.Errorf(`%w; scan the keys again, and use "seam pin create" or history.keep to keep more history`, err)
 			}
@@ -54,6 +58,21 @@ With --json, keys and values are spelled as "seam export" spells them: as text, 
 		}
 		return nil
 	}))
+}
+
+// A feedStart is the value of --from: a position, or else a moment.
+type feedStart struct {
+	moment
+	position string
+}
+
+func (f *feedStart) Set(text string) error {
+	if !strings.Contains(text, "@") {
+		return f.moment.Set(text)
+	}
+	f.position = strings.Trim(strings.TrimSpace(text), `"`) // jq prints the quotes unless it is given -r
+	_, err := client.ParsePosition(f.position)
+	return err
 }
 
 type changePrinter struct {
@@ -77,9 +96,9 @@ func (p *changePrinter) print(batch client.ChangeBatch) error {
 	}
 	if batch.Checkpoint != 0 && (p.checkpoint == 0 || batch.Checkpoint-p.checkpoint >= int64(idleCheckpointEvery)) {
 		if p.checkpoint = batch.Checkpoint; p.json {
-			fmt.Fprintf(p, `{"checkpoint":"%d"}`+"\n", p.checkpoint)
+			fmt.Fprintf(p, `{"checkpoint":"%d","position":%q}`+"\n", p.checkpoint, batch.Position)
 		} else {
-			fmt.Fprintf(p, "%d\tcheckpoint\n", p.checkpoint)
+			fmt.Fprintf(p, "%d\tcheckpoint\t%s\n", p.checkpoint, batch.Position)
 		}
 	}
 	return p.Flush()

@@ -24,11 +24,7 @@ func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
 		}
 		return nil
 	})
-	date := new(int64)
-	cmd.Flags().Func("request-date", "the `TS` at which the ID was made, in Unix nanoseconds; a repeat that comes too late then does not apply, and exits with 4", func(text string) (err error) {
-		*date, err = parseTimestamp(text)
-		return err
-	})
+	date := addRequestDateFlag(cmd, "a repeat that comes too late then does not apply, and exits with 4")
 	return func() client.WriteOption {
 		switch {
 		case cmd.Flags().Changed("request-date"):
@@ -38,6 +34,15 @@ func addRequestIDFlag(cmd *cobra.Command) func() client.WriteOption {
 		}
 		return client.WriteOption{}
 	}
+}
+
+func addRequestDateFlag(cmd *cobra.Command, effect string) *int64 {
+	date := new(int64)
+	cmd.Flags().Func("request-date", "the `TS` at which the ID was made, in Unix nanoseconds; "+effect, func(text string) (err error) {
+		*date, err = parseTimestamp(text)
+		return err
+	})
+	return date
 }
 
 func newPut() *cobra.Command {

@@ -53,16 +53,20 @@ type ChangeBatch struct {
 	// Changes are in order of timestamp, and then of key. There may be none.
 	Changes []Change
 	// Checkpoint says that every change through this timestamp has now been given, and no later one. So a copy that
-	// is kept up to here equals a scan at it, and has no half of a transaction. Save it with the copy, and resume After it.
+	// is kept up to here equals a scan at it, and has no half of a transaction.
 	//
 	// It is 0 if one timestamp has more changes than the feed may hold, as a large span delete can. The next batch goes on with them.
 	Checkpoint int64
+	// Position is the checkpoint and its cluster, or empty if that is 0. Save it with the copy, and resume from it.
+	Position string
 }
 
 // WatchOptions say where a feed begins, and what it carries.
 type WatchOptions struct {
-	// After is a checkpoint, or any other timestamp, such as a scan's. The feed has the changes that are later.
-	// If it is 0, the feed has no write that was acknowledged before the call, and all that are sent after its first batch.
+	// Position resumes a feed from that of an earlier batch. Any other cluster refuses it with [ErrOtherCluster].
+	Position string
+	// After begins a feed after a timestamp, such as a scan's, in place of Position. With neither, the feed
+	// has no write that was acknowledged before the call, and all that are sent after its first batch.
 	After int64
 	// Previous asks for the value that each change replaced. It is off by default, since it costs the
 	// nodes a lookup for each change (journal/decisions/feed.md). Set it if the reader keeps no copy of its own.
@@ -120,7 +124,7 @@ func (f *follower) run(ctx context.Context, o WatchOptions, yield func(ChangeBat
 		defer account.Release(leastFeedBytes + feedPageBytes)
 	}
 	defer func() { f.last.release() }()
-	batch, err := f.begin(ctx, o)
+	batch, err := f.resume(ctx, o)
 	if err != nil {
 		return err
 	}
@@ -152,6 +156,25 @@ func (c *Client) shutOut(ctx context.Context) error {
 		return fmt.Errorf("%w: the nodes no longer take this certificate, which may be revoked or expired: %v", ErrRefused, err)
 	}
 	return nil
+}
+
+// resume is begin for a feed that may have a position. The client may learn its cluster only from that first round, which has no changes.
+func (f *follower) resume(ctx context.Context, o WatchOptions) (ChangeBatch, error) {
+	if o.Position == "" {
+		return f.begin(ctx, o)
+	} else if o.After != 0 {
+		return ChangeBatch{}, invalid("a feed begins either at a position or after a timestamp")
+	}
+	from, err := ParsePosition(o.Position)
+	if err != nil {
+		return ChangeBatch{}, err
+	}
+	o.After = from.Checkpoint
+	batch, err := f.begin(ctx, o)
+	if own := f.c.clusterID(); own != from.Cluster && (own != "" || err == nil) {
+		return ChangeBatch{}, fmt.Errorf("%w: it names %.80q, and this is %q", ErrOtherCluster, from.Cluster, own)
+	}
+	return batch, err
 }
 
 // begin reads a period of no length. Every range has then resolved it, so later writes are after it.
@@ -219,7 +242,7 @@ func (f *follower) round(ctx context.Context, latest int64, spread time.Duration
 	}
 	changes, checkpoint := r.End()
 	f.through.Store(f.cursor.Through())
-	return ChangeBatch{Changes: changesOf(changes), Checkpoint: checkpoint}, nil
+	return ChangeBatch{Changes: changesOf(changes), Checkpoint: checkpoint, Position: PositionAt(f.c, checkpoint)}, nil
 }
 
 func changesOf(list []feed.Change) []Change {

@@ -33,6 +33,14 @@ func (c *Client) recognize(cluster string) error {
 	return nil
 }
 
+// clusterID is empty only until a node has answered, and never changes afterwards.
+func (c *Client) clusterID() string {
+	if id := c.cluster.Load(); id != nil {
+		return *id
+	}
+	return ""
+}
+
 // checkSeconded comes before recognize, since the first endpoint to answer may have passed to another
 // cluster. Its word stands if a second endpoint agrees, or if none that answers disagrees.
 func (n *node) checkSeconded(ctx context.Context, pong *seampb.ResponseBatch) (verdict error) {

@@ -58,7 +58,7 @@ var (
 	anAdd        = &callKind{"an add", optRequestID | optValue | optIf | optFloor | optMustExist}
 	aChain       = &callKind{"a chain of mutations", optRequestID | optValue}
 	aSpanDelete  = &callKind{"DeleteSpan", optRequestID | optEachPiece}
-	aQuestion    = &callKind{"RequestStatus", optRequestID}
+	aQuestion    = &callKind{"a question about a request", optRequestID}
 
 	aCommit       = &callKind{"Commit", optRequestID}
 	aLeg          = &callKind{"a leg that puts or deletes", optValue | optIf}

@@ -15,8 +15,8 @@ type RequestState = seampb.RequestStatus_State
 
 // The states of a request ID.
 const (
-	// RequestAbsent means that no write to the key, or without a key no transaction, was decided under
-	// the ID within request.keep. One may still be on its way.
+	// RequestAbsent means that no write to the key, or no transaction, whichever was asked about, was
+	// decided under the ID within request.keep. One may still be on its way.
 	RequestAbsent = seampb.RequestStatus_ABSENT
 	// RequestApplied means that the request did what it asked for. Of a chain, some mutation ran.
 	RequestApplied = seampb.RequestStatus_APPLIED
@@ -29,26 +29,35 @@ const (
 	RequestUnknown = seampb.RequestStatus_UNKNOWN
 )
 
-// RequestStatus is the answer of [Client.RequestStatus].
+// RequestStatus is the answer of [Client.TransactionStatus] and [Client.RequestStatus].
 type RequestStatus struct {
 	State RequestState
 	// Timestamp is when the request was applied or declined, or when the latest piece of a span was deleted.
 	Timestamp int64
 }
 
-// RequestStatus says what became of a [RequestID] or a [DatedRequestID], and changes nothing.
-//
-// The key is that of a single write, the start of a span delete, or empty for a transaction. If the key has no
-// such ID, but a transaction with it names the key, the question is [ErrInvalid]. If one may, the state is [RequestUnknown].
-func (c *Client) RequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
-	ctx = sharingTimeout(ctx)
+// TransactionStatus says what became of a transaction's [RequestID] or [DatedRequestID], and changes nothing.
+// It knows nothing of writes that were not transactions, such as those of [Client.Add].
+func (c *Client) TransactionStatus(ctx context.Context, id WriteOption) (RequestStatus, error) {
 	if err := id.checkQuestion(); err != nil {
 		return RequestStatus{State: RequestUnknown}, err
-	} else if len(key) == 0 {
-		return c.follow(ctx, []byte(id.requestID), WriteOption{date: id.date})
+	}
+	return c.follow(sharingTimeout(ctx), []byte(id.requestID), WriteOption{date: id.date})
+}
+
+// RequestStatus says what became of the [RequestID] or [DatedRequestID] of a write to one key, or of a span delete that
+// starts at the key, and changes nothing. The key may be empty only with [FromStart].
+//
+// If the key has no such ID, but a transaction with it names the key, the question is [ErrInvalid]. If one may, the state is [RequestUnknown].
+func (c *Client) RequestStatus(ctx context.Context, key []byte, options ...WriteOption) (RequestStatus, error) {
+	ctx, id := sharingTimeout(ctx), mergeWriteOptions(options)
+	if err := id.checkQuestion(); err != nil {
+		return RequestStatus{State: RequestUnknown}, err
+	} else if len(key) == 0 && !id.given.has(optFromStart) {
+		return RequestStatus{State: RequestUnknown}, invalid("RequestStatus needs the write's key; for a transaction, use TransactionStatus")
 	}
 	status, err := c.follow(ctx, key, id)
-	if err != nil || status.State != RequestAbsent {
+	if err != nil || status.State != RequestAbsent || len(key) == 0 { // no transaction names the keyspace's start
 		return status, err
 	}
 	status.State, err = c.stateAmongTransactions(ctx, key, id)
@@ -71,26 +80,16 @@ func (c *Client) stateAmongTransactions(ctx context.Context, key []byte, id Writ
 	case other.State == RequestAbsent:
 		return RequestAbsent, nil
 	case other.NamesKey:
-		return RequestUnknown, invalid("no write to the key has this request ID, but a transaction has: ask about that without a key")
+		return RequestUnknown, invalid("no write to the key has this request ID, but a transaction has: ask for the status of the transaction")
 	}
 	return RequestUnknown, nil
-}
-
-// KeyRequestStatus is [Client.RequestStatus] for a single write or a span delete alone. It looks for
-// no transaction, and an empty key is the start of a span that was deleted [FromStart].
-func (c *Client) KeyRequestStatus(ctx context.Context, key []byte, id WriteOption) (RequestStatus, error) {
-	ctx = sharingTimeout(ctx)
-	if err := id.checkQuestion(); err != nil {
-		return RequestStatus{State: RequestUnknown}, err
-	}
-	return c.follow(ctx, key, id)
 }
 
 func (o *WriteOption) checkQuestion() error {
 	if err := o.check(aQuestion); err != nil || o.requestID != "" {
 		return err
 	}
-	return invalid("RequestStatus needs a RequestID")
+	return invalid("a question about a request needs its RequestID")
 }
 
 // follow goes through the pieces of a span delete. Any other request has one.

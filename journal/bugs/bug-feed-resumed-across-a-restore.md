@@ -17,6 +17,7 @@ So a lead of over ten minutes counts only if the last backup is itself ahead of 
 No fix is possible if the time jumped after the last backup, if the place's clock was as far ahead, or if a copy of the files has lost their times.
 The restore then sees just what a cluster with right clocks would have left, and a bare timestamp cannot tell two clusters apart.
 A consumer must start afresh after a restore, and `Config.Cluster` makes the Go client insist on it.
+That holds only for a bare timestamp. A feed now resumes from [a position](../decisions/questions-and-positions.md), which names its cluster.
 
 **The cost.** The new cluster's time may be up to two hours further ahead, also if the place's clock is behind.
 

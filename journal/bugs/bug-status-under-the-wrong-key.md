@@ -28,6 +28,8 @@ To answer "unknown" to both would take "absent" from every program that asks as 
 A later look found that even that search would break the last release's contract. Its own test of the HTTP API asks about a single write's ID with no key, and requires "absent". A new state is ruled out likewise.
 A further field that names what was searched would break nothing, but a program that trusts the state would not read it. A caller who repeats an absent request under its ID, as both guides say, does not pay twice.
 
+All of that held the interface still. It [has since changed](../decisions/questions-and-positions.md): a question must name its kind, and `KeyRequestStatus` is gone.
+
 ## What it cost
 
 An absent ID takes a second question, and needs the range in which a key spelled like the ID would lie. `KeyRequestStatus` does not. A transaction's record takes four more bytes for each key.

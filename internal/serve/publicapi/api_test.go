@@ -99,9 +99,13 @@ func TestCallsOverHTTP(t *testing.T) {
 		`transfer {"from":"a","to":"b","amount":1,"min":0,"request_id":"rent"}`, `400 "reason":"REQUEST_ID_REUSED"`,
 		`get?key=a`, `200 {"key":"a","value":"30","modified":T,"created":T,"version":"2"}`,
 		`get?key=a&at=9000000000000000000`, `400 "reason":"TIMESTAMP_IN_FUTURE"`,
-		`request-status?request_id=rent`, `200 {"state":"APPLIED","timestamp":T}`,
-		`request-status?request_id=more`, `200 "DECLINED"`,
-		`request-status?request_id=open`, `200 "ABSENT"`,
+		`request-status?request_id=rent&transaction=true`, `200 {"state":"APPLIED","timestamp":T}`,
+		`request-status?request_id=more&transaction=true`, `200 "DECLINED"`,
+		`request-status?request_id=open&transaction=true`, `200 "ABSENT"`,
+		`request-status?request_id=open`, `400 give either`,
+		`request-status?request_id=open&key=&transaction=false`, `400 give either`,
+		`request-status?request_id=open&key=a&transaction=true`, `400 give either`,
+		`request-status?request_id=open&key_bytes=YQ==&transaction=true`, `400 give either`,
 		`request-status?request_id=open&key=a`, `200 "APPLIED"`,
 		`add {"key":"big","amount":9007199254740993}`, `200 "total":"9007199254740993"`,
 
@@ -281,7 +285,7 @@ func TestWriteThatMayYetApplyIsNotCalledUnavailable(t *testing.T) {
 	c.Restart(2)
 	c.WaitHealthy()
 	if code == http.StatusServiceUnavailable { // the leader had noticed already
-		c.play(`request-status?request_id=pay`, `200 ABSENT`)
+		c.play(`request-status?request_id=pay&transaction=true`, `200 ABSENT`)
 	} else if code != http.StatusGatewayTimeout || !strings.Contains(body, "OUTCOME_UNKNOWN") {
 		t.Errorf("without a majority it is answered %d %s", code, body)
 	}
@@ -308,7 +312,7 @@ func TestCertificatesLimitTheAPI(t *testing.T) {
 		`get?key=a`, denied, `scan?start=s/`, denied, `batch-get {"keys":["s/a","a"]}`, denied,
 		`scan?prefix=s/&page_token=AAAAAAAAAAFh`, `400 page_token`,
 		`put {"key":"a","value":""}`, denied, `delete {"key":"a"}`, denied, `add {"key":"a","amount":1}`, denied,
-		`request-status?request_id=1`, denied, `request-status?request_id=s/1&key=a`, denied,
+		`request-status?request_id=1&transaction=true`, denied, `request-status?request_id=s/1&key=a`, denied,
 		`commit {"conditions":[{"key":"a","is":{"exists":true}}]}`, denied,
 		`commit {"conditions":[{"key":"s/a","is":{"exists":true}}],"otherwise":[{"scan":{"start":"s/","end":"t"}}]}`, denied,
 		`batch-commit {"transactions":[{"operations":[{"get":{"key":"a"}}]}]}`, `200 PERMISSION_DENIED`,

@@ -38,6 +38,7 @@ var codesOf = map[apipb.Error_Reason]struct {
 	apipb.Error_PERMISSION_DENIED:    {codes.PermissionDenied, http.StatusForbidden},
 	apipb.Error_TIMESTAMP_TOO_OLD:    {codes.OutOfRange, http.StatusBadRequest},
 	apipb.Error_TIMESTAMP_IN_FUTURE:  {codes.OutOfRange, http.StatusBadRequest},
+	apipb.Error_OTHER_CLUSTER:        {codes.InvalidArgument, http.StatusBadRequest},
 	apipb.Error_NOT_FOUND:            {codes.NotFound, http.StatusNotFound},
 }
 
@@ -54,6 +55,7 @@ var reasons = []struct {
 	{client.ErrOverflow, apipb.Error_OVERFLOW},
 	{client.ErrNotCounter, apipb.Error_NOT_A_COUNTER},
 	{client.ErrRequestIDReused, apipb.Error_REQUEST_ID_REUSED},
+	{client.ErrOtherCluster, apipb.Error_OTHER_CLUSTER},
 	{client.ErrInvalid, apipb.Error_INVALID},
 	{client.ErrTooOld, apipb.Error_TIMESTAMP_TOO_OLD},
 	{client.ErrFuture, apipb.Error_TIMESTAMP_IN_FUTURE},

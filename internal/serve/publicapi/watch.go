@@ -26,6 +26,8 @@ func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) er
 	span := p.span(&apipb.Span{Start: r.Start, StartBytes: r.StartBytes, End: r.End, EndBytes: r.EndBytes, Prefix: r.Prefix})
 	if r.After != nil && *r.After <= 0 { // or a caller that had saved a checkpoint of 0 would skip to now
 		p.refuse(`"after" must be a timestamp`)
+	} else if r.Position != nil && *r.Position == "" {
+		p.refuse(`"position" is empty: save only one that is not`)
 	}
 	if hasUnknownFields(r.ProtoReflect()) {
 		return errUnknownField
@@ -34,13 +36,15 @@ func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) er
 	}
 	stalled := time.AfterFunc(watchPatience, cancel)
 	defer stalled.Stop()
-	for batch, err := range s.c.Watch(ctx, span.Start, span.End, client.WatchOptions{After: r.GetAfter(), Previous: r.ReturnPrevious}) {
+	options := client.WatchOptions{Position: r.GetPosition(), After: r.GetAfter(), Previous: r.ReturnPrevious}
+	for batch, err := range s.c.Watch(ctx, span.Start, span.End, options) {
 		if !stalled.Stop() {
-			return fail(apipb.Error_UNAVAILABLE, "this node cannot reach some range of the span; resume after the last checkpoint")
+			return fail(apipb.Error_UNAVAILABLE, "this node cannot reach some range of the span; resume from the last position")
 		} else if err != nil {
 			return failureOf(err)
 		}
 		for resp := range responsesOf(batch) {
+			resp.Position = client.PositionAt(s.c, resp.Checkpoint)
 			if err := sendCounted(stream, resp); err != nil {
 				return err
 			}

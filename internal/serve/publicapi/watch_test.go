@@ -56,14 +56,28 @@ func TestWatchSplitsALargeTimestampAndGivesNoCheckpointWithin(t *testing.T) {
 			}
 			seen++
 		}
-		if within := 0 < seen && seen < count; within != (resp.Checkpoint == 0) {
+		if within := 0 < seen && seen < count; within != (resp.Checkpoint == 0) || within != (resp.Position == "") {
 			t.Fatalf("after %d deletions the checkpoint is %d", seen, resp.Checkpoint)
 		}
 	}
-	for _, bad := range []*apipb.WatchRequest{{After: new(int64(0))}, {Start: "b", End: "a"}, {Start: "a", End: "a"}} {
+	for _, bad := range []*apipb.WatchRequest{{After: new(int64(0))}, {Position: new("")}, {Position: &first.Position, After: &last}, {Start: "b", End: "a"}, {Start: "a", End: "a"}} {
 		if _, _, err := watch(t, c.Conn(0), bad); status.Code(err) != codes.InvalidArgument {
 			t.Errorf("%v: %v", bad, err)
 		}
+	}
+}
+
+func TestWatchResumesOnAnyNodeOfItsClusterAndOnNoOther(t *testing.T) {
+	c, other := start(t, testcluster.Config{}), testcluster.Start(t, testcluster.Config{Nodes: 1})
+	_, first, err := watch(t, c.Conn(0), &apipb.WatchRequest{})
+	must(t, err)
+	resume := &apipb.WatchRequest{Position: &first.Position}
+	if _, again, err := watch(t, c.Conn(1), resume); err != nil || again.Checkpoint != first.Checkpoint || again.Position != first.Position {
+		t.Errorf("from %q, another node began with %v, %v", first.Position, again, err)
+	}
+	_, got, err := watch(t, other.Conn(0), resume)
+	if st := status.Convert(err); st.Code() != codes.InvalidArgument || st.Details()[0].(*apipb.Error).Reason != apipb.Error_OTHER_CLUSTER {
+		t.Errorf("another cluster began with %v, %v", got, err)
 	}
 }
 

@@ -72,21 +72,24 @@ var states = map[client.RequestState]apipb.RequestStatusResponse_State{
 func (s *service) RequestStatus(ctx context.Context, r *apipb.RequestStatusRequest) (*apipb.RequestStatusResponse, error) {
 	if r.RequestId == "" {
 		return nil, invalid(`"request_id" is missing or empty`)
+	} else if r.Transaction == (r.Key != "" || len(r.KeyBytes) > 0) {
+		return nil, invalid(`give either "transaction=true", for a transfer or a transaction, or the "key" of a put, an add or a delete`)
 	}
-	p := forWriting(ctx)
-	var key []byte
-	var id client.WriteOption
-	if r.Key == "" && len(r.KeyBytes) == 0 {
-		id = p.transactionID(&r.RequestId, r.RequestDate)
-	} else {
-		key, id = p.key("key", r.Key, r.KeyBytes), p.requestID(&r.RequestId, r.RequestDate)
-	}
-	if p.err != nil {
-		return nil, p.err
-	}
-	got, err := s.c.RequestStatus(ctx, key, id)
+	got, err := s.statusOf(ctx, r)
 	if err != nil {
 		return nil, failureOf(err)
 	}
 	return &apipb.RequestStatusResponse{State: states[got.State], Timestamp: got.Timestamp}, nil
+}
+
+func (s *service) statusOf(ctx context.Context, r *apipb.RequestStatusRequest) (client.RequestStatus, error) {
+	p := forWriting(ctx)
+	if r.Transaction {
+		if id := p.transactionID(&r.RequestId, r.RequestDate); p.err == nil {
+			return s.c.TransactionStatus(ctx, id)
+		}
+	} else if key, id := p.key("key", r.Key, r.KeyBytes), p.requestID(&r.RequestId, r.RequestDate); p.err == nil {
+		return s.c.RequestStatus(ctx, key, id)
+	}
+	return client.RequestStatus{}, p.err
 }

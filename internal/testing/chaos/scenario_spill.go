@@ -130,7 +130,7 @@ func (s *spiller) askAbout(done *checker.Op) {
 	if got, err := c.RequestStatus(ctx, key, client.RequestID(done.RequestID)); err == nil && got != want {
 		s.wrong.Store(new(fmt.Errorf("the request ID's status is %v after %v", got, done)))
 	}
-	if got, _ := c.RequestStatus(ctx, nil, client.RequestID(string(plan.SpillID(key, []byte(done.RequestID))))); got == want {
+	if got, _ := c.TransactionStatus(ctx, client.RequestID(string(plan.SpillID(key, []byte(done.RequestID))))); got == want {
 		s.spilled.Add(1)
 	}
 }

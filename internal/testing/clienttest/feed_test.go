@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -164,6 +165,41 @@ func TestAFeedRefusesWhatItCannotFollow(t *testing.T) {
 	}
 	if !errors.Is(last, client.ErrClosed) {
 		t.Errorf("the feed of a closed client ended with %v", last)
+	}
+}
+
+// The other cluster has the position's timestamp in its history, as one that was restored can.
+func TestAFeedResumesOnlyInTheClusterOfItsPosition(t *testing.T) {
+	t.Parallel()
+	ctx, key := t.Context(), []byte("k")
+	own, other := testcluster.Start(t, testcluster.Config{Nodes: 1}), testcluster.Start(t, testcluster.Config{Nodes: 1})
+	// until returns the first batch that has so many changes. Its client is new, and has yet to learn its cluster.
+	until := func(changes int, cluster *testcluster.Cluster, options client.WatchOptions) (batch client.ChangeBatch, err error) {
+		for batch, err = range clientOf(t, cluster.Endpoints()...).Watch(ctx, nil, nil, options) {
+			if len(batch.Changes) >= changes {
+				break
+			}
+		}
+		return batch, err
+	}
+	first := must(until(0, own, client.WatchOptions{}))
+	put := must(clientOf(t, own.Endpoints()...).Put(ctx, key, key))
+	if next := must(until(1, own, client.WatchOptions{Position: first.Position})); next.Changes[0].Modified != put.Timestamp || next.Position == first.Position {
+		t.Errorf("from %q, the feed gave %+v", first.Position, next)
+	}
+	must(until(0, other, client.WatchOptions{After: first.Checkpoint}))
+	_, cluster, _ := strings.Cut(first.Position, "@")
+	for _, foreign := range []string{first.Position, fmt.Sprint(first.Checkpoint+int64(time.Hour), "@", cluster)} {
+		if batch, err := until(0, other, client.WatchOptions{Position: foreign}); !errors.Is(err, client.ErrOtherCluster) {
+			t.Errorf("from %q, another cluster gave %+v, %v", foreign, batch, err)
+		}
+	}
+	for _, bad := range []client.WatchOptions{
+		{Position: fmt.Sprint(first.Checkpoint)}, {Position: "0@" + cluster}, {Position: "@" + cluster}, {Position: first.Position, After: first.Checkpoint},
+	} {
+		if _, err := until(0, own, bad); !errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrOtherCluster) {
+			t.Errorf("%+v: %v", bad, err)
+		}
 	}
 }
 

@@ -78,6 +78,7 @@ func TestWhatCannotBeHonoredIsRefused(t *testing.T) {
 		refusals["DeleteSpan with "+name] = errOf(c.DeleteSpan(ctx, k, end, id))
 		refusals["Commit with "+name] = errOf(c.Commit(ctx, pay(), id))
 		refusals["RequestStatus with "+name] = errOf(c.RequestStatus(ctx, k, id))
+		refusals["TransactionStatus with "+name] = errOf(c.TransactionStatus(ctx, id))
 	}
 	longKey := append(key("k"), bytes.Repeat([]byte("k"), 4000)...)
 	for name, err := range map[string]error{

@@ -33,12 +33,12 @@ func TestStatusIsUnknownWhereARepeatIs(t *testing.T) {
 	ctx, id, payment := t.Context(), client.RequestID(string(key("a"))), client.NewTxn().Transfer(key("a"), key("z"), 5)
 	paid := must(c.Commit(ctx, payment, id))
 	must(c.Add(ctx, key("z"), 1))
-	if got := must(c.RequestStatus(ctx, nil, id)); got.State != client.RequestApplied || !must(c.Commit(ctx, payment, id)).Replayed {
+	if got := must(c.TransactionStatus(ctx, id)); got.State != client.RequestApplied || !must(c.Commit(ctx, payment, id)).Replayed {
 		t.Fatalf("with nothing lost, its status is %v", got)
 	}
 	sendStep(t, c, bystep.New("home", 1).Unlock(bystep.Part(string(key("y")), paid.Timestamp-1, bystep.Put(paid.Timestamp, "lost"))))
 	_, err := c.Commit(ctx, payment, id)
-	if got := must(c.RequestStatus(ctx, nil, id)); got.State != client.RequestUnknown || err == nil {
+	if got := must(c.TransactionStatus(ctx, id)); got.State != client.RequestUnknown || err == nil {
 		t.Errorf("its repeat got %v, and its status is %v", err, got)
 	}
 }
@@ -70,7 +70,7 @@ func TestTransactionMayBeAtAllItsLimitsAtOnce(t *testing.T) {
 			t.Fatalf("it was declined (%v), or replayed (%v)", got.Decline, got.Replayed)
 		}
 	}
-	if got := must(c.RequestStatus(ctx, nil, client.RequestID("largest"))); got.State != client.RequestApplied {
+	if got := must(c.TransactionStatus(ctx, client.RequestID("largest"))); got.State != client.RequestApplied {
 		t.Errorf("its status is %v", got)
 	}
 }

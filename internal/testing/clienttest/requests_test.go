@@ -121,7 +121,7 @@ func TestSpanDeleteIsAppliedOnlyOnceAllItsPiecesAre(t *testing.T) {
 	ctx, stop := t.Context(), errors.New("stop")
 	for name, start := range map[string][]byte{"a key": key("a"), "the keyspace's": nil} {
 		id := client.RequestID(name)
-		status := func() client.RequestStatus { return must(c.KeyRequestStatus(ctx, start, id)) }
+		status := func() client.RequestStatus { return must(c.RequestStatus(ctx, start, id, client.FromStart())) }
 		for _, last := range []string{"h", "t"} {
 			var reached int64
 			_, err := c.DeleteSpan(ctx, start, key("z"), id, client.FromStart(), client.EachPiece(func(p client.Piece) error {
@@ -173,7 +173,7 @@ func TestFailedConditionIsDeclinedWhateverItsOtherwiseNests(t *testing.T) {
 	must(c.Transact(t.Context(), &seampb.Txn{
 		RequestId: key("a"), Checks: []*seampb.Check{{Key: key("a"), Condition: client.VersionIs(9)}}, Otherwise: []*seampb.Step{{Kind: seampb.Step_NESTED, Nested: note}},
 	}))
-	if got := must(c.RequestStatus(t.Context(), nil, client.RequestID(string(key("a"))))); got.State != client.RequestDeclined {
+	if got := must(c.TransactionStatus(t.Context(), client.RequestID(string(key("a"))))); got.State != client.RequestDeclined {
 		t.Errorf("the status is %v", got)
 	}
 }

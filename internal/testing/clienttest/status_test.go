@@ -45,3 +45,21 @@ func TestTransactionThatLeavesNoVersionIsNotCalledAbsentAtItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestSingleWriteIsNotCalledAbsentForWantOfItsKey(t *testing.T) {
+	t.Parallel()
+	c, key := books(t)
+	ctx, id := t.Context(), client.RequestID(string(key("fee")))
+	must(c.Add(ctx, key("a"), 1, id))
+	for _, none := range [][]byte{nil, {}} {
+		if got, err := c.RequestStatus(ctx, none, id); !errors.Is(err, client.ErrInvalid) || got.State != client.RequestUnknown {
+			t.Errorf("without its key, the status is %v (%v)", got, err)
+		}
+	}
+	if got := must(c.RequestStatus(ctx, nil, id, client.FromStart())); got.State != client.RequestAbsent {
+		t.Errorf("a span delete that was never sent has the status %v", got)
+	}
+	if got := must(c.TransactionStatus(ctx, id)); got.State != client.RequestAbsent {
+		t.Errorf("a transfer that shares the ID, and is yet to be paid, has the status %v", got)
+	}
+}

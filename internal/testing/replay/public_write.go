@@ -151,7 +151,7 @@ func (c caller) publicFailure(ctx context.Context, o *op, err error) answer {
 }
 
 func (c caller) statusOf(ctx context.Context, o *op) (*apipb.RequestStatusResponse, error) {
-	request := &apipb.RequestStatusRequest{RequestId: o.name, RequestDate: o.date}
+	request := &apipb.RequestStatusRequest{RequestId: o.name, RequestDate: o.date, Transaction: o.kind != single}
 	if o.kind == single {
 		request.KeyBytes = o.txn.Then[0].Key
 	}
