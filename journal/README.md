@@ -135,6 +135,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | --- | --- |
 | [structure](decisions/structure.md) | How was the core cut into parts and renamed, and what showed that its behavior stayed the same? |
 | [the-manual](decisions/the-manual.md) | What belongs in the manual, and how is it kept true? |
+| [invariants](decisions/invariants.md) | Which rules does the code assert, and which of those in every build? |
 | [simulator](decisions/simulator.md) | How is a rare schedule reached, and replayed? |
 | [recovery-model](decisions/recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
 | [black-box-check](decisions/black-box-check.md) | Do real processes keep the promises, judged from outside? |

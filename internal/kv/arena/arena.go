@@ -8,10 +8,12 @@
 package arena
 
 import (
+	"bytes"
 	"sync"
 	"unsafe"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 )
 
 // A Request is one to submit.
@@ -85,8 +87,47 @@ func (r *Arena) Claim() *seampb.Claim {
 
 // Release wipes the arena, so that it tells nothing to its next owner, nor to one that has wrongly kept it.
 func (r *Arena) Release() {
-	r.wipe()
+	r.retire()
 	arenas.Put(r)
+}
+
+const (
+	// released is what a free arena has used.
+	released = -1
+	// poison fills its bytes in a thorough build, so that whoever still reads them gets no key or value that could be right.
+	poison = 0xdb
+)
+
+func (r *Arena) retire() {
+	invariant.Check(r.used != released, "an arena is released twice")
+	r.wipe()
+	if r.used = released; invariant.Thorough {
+		r.fill(poison)
+	}
+}
+
+func take() *Arena { return arenas.Get().(*Arena).reuse() }
+
+func (r *Arena) reuse() *Arena {
+	if invariant.Thorough && r.used == released {
+		invariant.Check(r.fill(0) == len(r.bytes)+cap(r.long), "an arena was written after its release")
+	}
+	r.used = 0
+	return r
+}
+
+// fill overwrites all the arena's bytes, and returns how many were poison.
+func (r *Arena) fill(with byte) (poisoned int) {
+	for _, all := range [...][]byte{r.bytes[:], r.long[:cap(r.long)]} {
+		poisoned += bytes.Count(all, []byte{poison})
+		if len(all) > 0 {
+			all[0] = with
+		}
+		for n := 1; n < len(all); n *= 2 {
+			copy(all[n:], all[:n])
+		}
+	}
+	return poisoned
 }
 
 func (r *Arena) wipe() {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 )
 
 func encode(requests ...*seampb.Request) (data []byte) {
@@ -98,6 +99,40 @@ func TestReleasedRoomHoldsNothing(t *testing.T) {
 		got.Arena.wipe() // as after a request that is short
 		if !reflect.ValueOf(got.Arena).Elem().IsZero() {
 			t.Errorf("something is left of %.100v", r)
+		}
+	}
+}
+
+func panics(f func()) (did bool) {
+	defer func() { did = recover() != nil }()
+	f()
+	return false
+}
+
+func TestArenaIsReleasedOnlyOnce(t *testing.T) {
+	got, _ := Decode(encode(swap))
+	if got.Arena.retire(); !panics(got.Arena.retire) {
+		t.Error("it was released again")
+	}
+}
+
+func TestThoroughBuildShowsAUseAfterRelease(t *testing.T) {
+	for _, r := range plain {
+		for _, written := range []bool{false, true} {
+			got, _ := Decode(encode(r))
+			key := got.Read.GetKey()
+			if key == nil {
+				key = got.Write.Key
+			}
+			if got.Arena.retire(); (key[0] == poison) != invariant.Thorough {
+				t.Errorf("the key of %.100v reads as %q", r, key)
+			}
+			if written {
+				key[0] = 'k'
+			}
+			if noticed := panics(func() { got.Arena.reuse() }); noticed != (written && invariant.Thorough) {
+				t.Errorf("the key of %.100v was written: %v; that was noticed: %v", r, written, noticed)
+			}
 		}
 	}
 }

@@ -42,7 +42,7 @@ func Decode(data []byte) (Request, bool) {
 	if len(data) > Largest {
 		return Request{}, false
 	}
-	r := arenas.Get().(*Arena)
+	r := take()
 	if len(data) <= len(r.bytes) {
 		r.used = copy(r.bytes[:], data)
 		data = r.bytes[:r.used:r.used]

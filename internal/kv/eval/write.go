@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/txn/steps"
@@ -59,7 +60,7 @@ func Reach(closed int64, p Proposal, writes []*seampb.Write) int64 {
 // error is a failure of the storage; a refusal is in out. A write that is blocked by a
 // lock has changed nothing, out included (R27). A step's Unlocks must have been given to Unlock.
 func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seampb.Write, out *seampb.Response) (blocked bool, err error) {
-	grown := b.Grown()
+	grown, closed := b.Grown(), s.Closed
 	defer func() { s.grow(b.Grown() - grown) }()
 	a := attempt{b: b, s: s, bounds: bounds, proposed: proposed, w: w}
 	kind := w.Kind()
@@ -77,6 +78,9 @@ func Write(b *mvcc.Batch, s *State, bounds keys.Span, proposed Proposal, w *seam
 		}
 	}
 	s.Closed = proposed.after(max(s.Closed, w.Born))
+	if invariant.Thorough {
+		invariant.Check(s.Closed > closed, "a write commits at a time that is closed (R1)")
+	}
 	if kind == seampb.QuestionWrite {
 		return false, a.tell(out)
 	} else if len(w.RequestId) > 0 {

@@ -64,6 +64,7 @@ func (g *Group) lastUpToTerm(index, term uint64) (lastIndex, lastTerm uint64) {
 // members without knowing that the one before it is committed.
 func (g *Group) appendToLog(first, term uint64, entries ...[]byte) {
 	if first <= g.log.LastIndex() {
+		g.assert(first > g.applied.Index, "an applied entry is replaced")
 		g.stable, g.cuts = min(g.stable, first-1), g.cuts+1
 	}
 	batch := g.host.LogBatch()

@@ -54,6 +54,7 @@ func (g *Group) After(at rangestate.Position) (Entry, bool) {
 // Take moves the applied position to the entry that Next returned.
 func (g *Group) Take(e Entry) {
 	g.assert(e.Index == g.applied.Index+1, "entries are applied out of order")
+	g.assert(e.Index <= g.meta.Commit && e.Index <= g.stable, "an entry is applied before it is committed and durable (R34)")
 	g.applied, g.takenBytes = e.Position, g.takenBytes+1+e.size
 	g.markApplied()
 	if e.Change != nil {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -23,12 +25,39 @@ func (g *Group) enough(words []quorum.Word, index uint64) bool {
 	}
 	verdict := g.members.Count(words, index, gone)
 	enough := verdict == quorum.Enough || verdict == quorum.IfSurveyed && g.surveyed(words)
+	if invariant.Thorough && enough {
+		g.assertSafe(words, index)
+	}
 	if enough && doubtful && !g.trust(words, index) && g.leader != nil { // an election cannot be relied on until it commits
 		g.leader.recountAt = g.clock.Now() + trustRetry
 		g.clock.WakeAt(g.leader.recountAt)
 		return false
 	}
 	return enough
+}
+
+// assertSafe states R19 a second time, from the descriptor and the log, and not from the members that were worked out of them.
+func (g *Group) assertSafe(words []quorum.Word, index uint64) {
+	state, _ := g.followed()
+	spoke := func(m *seampb.Member, inFull bool) bool {
+		records := slices.Compact(g.recordsOf(m.Replica))
+		return slices.ContainsFunc(words, func(w quorum.Word) bool {
+			recorded := state.IncarnationOf(m.Replica) == w.Incarnation && len(records) == 1
+			return w.Replica == m.Replica && w.Incarnation != 0 && w.Index >= index && (recorded || !inFull)
+		})
+	}
+	for _, votes := range []func(*seampb.Member) bool{(*seampb.Member).VotedBefore, (*seampb.Member).VotesAfter} {
+		voters, inFull, wide := 0, 0, true
+		for _, m := range state.Range.Members {
+			if !votes(m) {
+				continue
+			}
+			if voters, wide = voters+1, wide && (spoke(m, false) || g.env.Gone(m.Store)); spoke(m, true) {
+				inFull++
+			}
+		}
+		g.assert(2*inFull > voters || wide, "a quorum is neither a majority that counts in full, nor wide (R19)")
+	}
 }
 
 func (g *Group) unrecorded(w quorum.Word) bool { return !g.members.Full(w.Replica, w.Incarnation) }

@@ -1,13 +1,13 @@
 package raftgroup
 
 import (
-	"fmt"
 	"log/slog"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -227,9 +227,13 @@ func (g *Group) desc() *seampb.Descriptor {
 
 func (g *Group) logger() *slog.Logger { return g.env.Logger.With("range", g.rangeID) }
 
-// assert is for bugs. A fault that can be expected gets an error instead.
+// assert is invariant.Check, and also names the replica.
 func (g *Group) assert(ok bool, what string) {
 	if !ok {
-		panic(fmt.Sprintf("store %d: range %d (Raft is %s): %s", g.env.Store, g.rangeID, g.phase, what))
+		g.broken(what)
 	}
+}
+
+func (g *Group) broken(what string) {
+	invariant.Broken("store %d: range %d: %s", g.env.Store, g.rangeID, what)
 }

@@ -41,7 +41,9 @@ func (p phase) String() string {
 }
 
 func (g *Group) become(next phase) {
-	g.assert(slices.Contains(transitions[g.phase], next), "it cannot become "+next.String())
+	if !slices.Contains(transitions[g.phase], next) {
+		g.broken(fmt.Sprintf("Raft is %s, and cannot become %s", g.phase, next))
+	}
 	g.phase = next
 }
 

@@ -1,5 +1,7 @@
 package raftgroup
 
+import "github.com/seamkv/seam/internal/base/invariant"
+
 // follow makes the replica a follower in a term, which is no earlier than its own. lead is
 // the leader's replica ID, or 0.
 func (g *Group) follow(term, lead uint64) {
@@ -11,6 +13,9 @@ func (g *Group) follow(term, lead uint64) {
 
 // promise sets the term and the vote. The messages that rely on them wait for the log (R34).
 func (g *Group) promise(term, vote uint64) {
+	if invariant.Thorough {
+		g.assert(term > g.meta.Term || term == g.meta.Term && g.meta.Vote == 0, "a term or a vote is taken back")
+	}
 	g.meta.Term, g.meta.Vote = term, vote
 	g.promised.Store(term)
 	g.saveMeta()

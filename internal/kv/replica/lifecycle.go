@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"fmt"
-
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
@@ -18,9 +17,9 @@ func (r *Replica) settledState() lifecycle.State {
 	return lifecycle.Live
 }
 
-// assert is for bugs. A fault that can be expected gets an error instead.
+// assert is invariant.Check, and also names the replica.
 func (r *Replica) assert(ok bool, what string) {
 	if !ok {
-		panic(fmt.Sprintf("store %d: range %d (%s): %s", r.env.Store, r.rangeID, r.gate.State(), what))
+		invariant.Broken("store %d: range %d (%s): %s", r.env.Store, r.rangeID, r.gate.State(), what)
 	}
 }

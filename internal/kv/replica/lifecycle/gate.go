@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -108,8 +109,22 @@ func (g *Gate) Leave() { g.mu.RUnlock() }
 
 // Permit publishes a view that allows no less than the last. All that it describes must be committed to the engine.
 func (g *Gate) Permit(v *View) {
+	if invariant.Thorough {
+		v.assertAllowsAllOf(g.View())
+	}
 	v.Epoch = g.View().Epoch
 	g.view.Store(v)
+}
+
+// assertAllowsAllOf checks a view that does not wait for the readers of the old one.
+func (v *View) assertAllowsAllOf(old *View) {
+	if !old.State.HasData() {
+		return
+	}
+	invariant.Check(v.State.HasData(), "a replica gives up its data without waiting for its readers (R5)")
+	invariant.Check(v.Span.Covers(old.Span), "a replica gives up keys without waiting for their readers (R5)")
+	invariant.Check(v.GCThreshold <= old.GCThreshold, "a replica gives up history without waiting for its readers (R5)")
+	invariant.Check(v.Closed() >= old.Closed(), "the closed timestamp falls (R1)")
 }
 
 // Restrict publishes the first view, or one that allows less. When it returns, no reader

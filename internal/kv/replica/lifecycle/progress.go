@@ -1,6 +1,10 @@
 package lifecycle
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/seamkv/seam/internal/base/invariant"
+)
 
 // Progress is all of a view that a plain write changes.
 type Progress struct {
@@ -26,6 +30,9 @@ type progress struct {
 //
 // The closed timestamp moves first. So one that is read after Applied or Fresh is no earlier than theirs.
 func (p *progress) Advance(to Progress) {
+	if invariant.Thorough {
+		invariant.Check(to.Closed >= p.Closed() && to.Applied >= p.Applied(), "a view goes back (R1)")
+	}
 	p.closed.Store(to.Closed)
 	p.fresh.Store(to.Fresh)
 	p.applied.Store(to.Applied)
