@@ -7,7 +7,7 @@
 **The fix.** A leader commits on such a quorum only once another store has the note on disk (`membership/lodge.go`). It hands the note over in a greeting, first to the stores that the note is about. Saving it at home would not do, since the leader may never return.
 An election does not wait, for nothing rests on it until it commits. A store with no other in its cluster does not wait either.
 
-**The test** is `TestBackupsStopServingThoughTheLeaderThatTrustedThemIsLost`, and the mutant is `trust-is-lodged`.
+**The test** is `TestBackupsStopServingThoughTheLeaderThatTrustedThemIsLost`, and the mutant is `trust-is-lodged`, which `TestTrustIsSafeOnlyOnceAnotherStoreHasSavedIt` catches.
 
 **What it cost.** After a power cut each node that leads makes two saves and one greeting, for all its ranges, before they commit. A single reboot costs nothing. A greeting and its answer each have a new field.
 The simulator has no greetings of this kind, and takes a note to be safe at once.

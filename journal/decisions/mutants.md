@@ -114,4 +114,4 @@ They were built without cgo, and their tests were not run with no mutant.
 | `R21 nothing-deleted` | The proof refuses before Pebble opens. | A test with nothing vouched for. |
 | `R36 hole-from-another-log` | Each filler was a minority's anyway. | A case with a majority that ends earlier. |
 | `R17 durable`, `size backlog`, `identity replaced-before-gone` | Not traced. | A unit test each. |
-| `R7 newer`, `R19 trust-is-lodged` | Not traced. | **Nothing is known to.** |
+| `R7 newer`, `R19 trust-is-lodged` | Not traced. | Nothing did, until each got a unit test: `TestOnlyANewerDescriptorDismissesAReplica` and `TestTrustIsSafeOnlyOnceAnotherStoreHasSavedIt`. Both guards are needed. |
