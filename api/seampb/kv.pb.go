@@ -558,10 +558,10 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The cluster's clock when the batch was sent, in Unix nanoseconds, or 0 if the node is unsure of it.
 	Now int64 `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
-	// The node may be about to stop, or is catching up: reads that others can
-	// answer should go to them.
+	// The node may be about to stop: reads that others can answer should go to them, and
+	// they should be asked whether it still leads.
 	Avoid bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
-	// The node is much slower than its peers. Such reads should go to them, unless they are further away.
+	// The node is catching up, or much slower than its peers. Such reads should go to them, unless they are further away.
 	Slow bool `protobuf:"varint,80,opt,name=slow,proto3" json:"slow,omitempty"`
 	// The ID of the node's cluster, or empty if it is in none yet. It is set only
 	// in the answer to a ping, which a client should check before it sends more.

@@ -36,11 +36,13 @@ type node struct {
 	// shunned is set while the node is draining, or a ping is overdue. It is too
 	// soon to give it up, but what others can answer had better go to them.
 	shunned atomic.Bool
+	// leading is set while it is shunned, and yet busy serving as a leader. To ask others first would double those calls.
+	leading atomic.Bool
 	// doubted is set while a new connection waits for a voucher.
 	doubted atomic.Bool
 	// unfitUntil is when it may next be sent a transaction.
 	unfitUntil atomic.Int64 // mono
-	// slow is set while the node says that it is much slower than its peers.
+	// slow is set while the node says that it is catching up, or much slower than its peers.
 	slow    atomic.Bool
 	latency latency
 	retimed atomic.Int64 // mono

@@ -31,7 +31,7 @@ func (k *call) pick() (*node, *seampb.Error) {
 	turn := k.turn
 	if s, ok := stores[k.route.Leader]; k.target.leader && ok && s.node.usable() {
 		// Alternate: the leader may be about to recover, or another may know its successor.
-		if k.detour = k.failures == 0 && s.node.avoid(k.spin); turn%2 == 0 && !k.detour {
+		if k.detour = k.failures == 0 && s.node.avoid(k.spin) && !s.node.leading.Load(); turn%2 == 0 && !k.detour {
 			k.store = k.route.Leader
 			return s.node, nil
 		}

@@ -25,6 +25,8 @@ const (
 	// to maxReapGap. At every check, that took a twentieth of an overloaded node.
 	reapEach   = time.Millisecond
 	maxReapGap = 500 * time.Millisecond
+	// A node that serves so many calls as a leader between two checks has not finished its drain.
+	stillLeading = 8
 )
 
 var (
@@ -58,6 +60,8 @@ type watch struct {
 	quickest  time.Duration // round trip so far; the first may have met a busy node
 	earned    time.Duration // timeout beyond minSilence, which wears off
 	ping      bool          // the writer is to send one
+	// led counts the calls that it has served as a shunned leader since the last check.
+	led int
 	// delivering is set while the reader runs callbacks, and so cannot hear.
 	delivering atomic.Bool
 }
@@ -96,6 +100,12 @@ func (cn *conn) heard(batch *seampb.ResponseBatch) {
 	}
 	if cn.n.shunned.Load() != batch.Avoid {
 		cn.n.shunned.Store(batch.Avoid)
+	}
+	for i := 0; batch.Avoid && w.led < stillLeading && i < len(batch.Responses); i++ {
+		resp := batch.Responses[i]
+		if k := cn.pending.get(resp.Tag); k != nil && k.target.leader && resp.Error == nil {
+			w.led++
+		}
 	}
 }
 
@@ -143,12 +153,17 @@ func (cn *conn) check() {
 // inspect runs under mu. It returns calls to fail, or a reason to close.
 func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	w := &cn.watch
-	switch {
-	case cn.closed != nil:
+	if cn.closed != nil {
 		return nil, nil, nil
+	}
+	leading := w.led >= stillLeading
+	if w.led = 0; cn.n.leading.Load() != leading {
+		cn.n.leading.Store(leading)
+	}
+	switch {
 	case !w.awake:
 		return nil, nil, errIdle
-	case !w.owed && cn.pending.count == 0:
+	case !w.owed && cn.pending.count == 0 && !leading:
 		w.awake, w.slack = false, 0
 		cn.windows.reset()
 		w.timer.Reset(idleTimeout)

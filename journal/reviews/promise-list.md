@@ -156,7 +156,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | | promise | checked by |
 | --- | --- | --- |
 | P46 | Replicas go to different zones, then machines, and are rebuilt after `node.dead-after`. A slow node loses its leaders, and gets them back. | `spread`, `rebuild`, `twitchy`, `limp…` |
-| P173 | A node that comes back applies its backlog in turns with its other work. Until it has caught up, it gets leaders only from a slower node. | *`TestReturningStoreAppliesItsBacklogOverManyRounds`*, *`TestLaggingStoreRelievesOnlyASlowerLeader`* |
+| P173 | A node that comes back applies its backlog in turns with its other work. Until it has caught up, it gets leaders only from a slower node. | *`TestReturningStoreAppliesItsBacklogOverManyRounds`*, *`TestLaggingStoreRelievesOnlyAFarSlowerLeader`* |
 | P100 | With five replicas, ranges serve, split and merge through any two dead machines, one dead and one rebooted, or a lost zone of three. A current read takes one round trip. | `five`, `five-ledger`; replay, with `--replicas 5`; *`five_replicas`* |
 | P101 | The number of replicas changes either way, for the cluster or a span, while it serves. No range lies across a policy's bound for long, and none merges across one. Five on too few nodes is refused. | `policies`, `five-ledger`; *`TestPoliciesFromTheCommandLine`* |
 | P102 | A range with a zone for its leader keeps a replica there, and is led from there while that is well. | *`five_replicas`*, *`TestPoliciesFromTheCommandLine`* |

@@ -25,6 +25,8 @@ const (
 	// Near the peak, the queue gathers at one of two stores, so the other is always far quicker until it has taken everything.
 	// The last store that is fit is therefore given only the leaders of one whose waits are longer than a queue can explain.
 	longestQueue = 500 * time.Millisecond
+	// A store that is catching up looks quick, because it leads nothing. It relieves only a leader that waits so much longer.
+	needsRelief = 50 * time.Millisecond
 )
 
 // cold ranges make no difference to their stores' load.
@@ -83,7 +85,7 @@ func (p *plan) fit(s *store) bool {
 // waits for give way to that leader's requests, so otherwise neither would recover (journal/decisions/coming-back.md).
 func (p *plan) quickerThanLeader(m Member) bool {
 	own, _ := p.member(p.leader)
-	return m.Wait > 0 && m.Wait+time.Millisecond < own.Wait
+	return m.Wait > 0 && m.Wait+needsRelief < own.Wait
 }
 
 // leaveSlowStore hands the range over, if it is among those that its store sheds. It does not wait

@@ -373,13 +373,13 @@ func TestLaggingStoreShedsReplicasAndTakesNoLeader(t *testing.T) {
 	}
 }
 
-func TestLaggingStoreRelievesOnlyASlowerLeader(t *testing.T) {
+func TestLaggingStoreRelievesOnlyAFarSlowerLeader(t *testing.T) {
 	stores := parseStores("a1 b2 c3")
 	stores[0].Leaders, stores[1].Leaders = 100, 100
 	c, rnd := NewCluster(stores), rand.New(rand.NewPCG(1, 1))
-	for wait, want := range map[time.Duration]bool{0: false, 2 * time.Millisecond: true, 10 * time.Millisecond: false} {
+	for wait, want := range map[time.Duration]bool{0: false, 2 * time.Millisecond: true, 20 * time.Millisecond: false, 60 * time.Millisecond: false} {
 		r, relieved := parseRange("1 2 3"), false
-		r.Settled, r.Members[0].Wait, r.Members[2].Lagging, r.Members[2].Wait = true, 10*time.Millisecond, true, wait
+		r.Settled, r.Members[0].Wait, r.Members[2].Lagging, r.Members[2].Wait = true, 60*time.Millisecond, true, wait
 		for range 1000 {
 			relieved = relieved || Next(c, r, rnd).Action == Transfer
 		}

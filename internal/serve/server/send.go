@@ -81,7 +81,8 @@ func (st *stream) flush(conn batches) (ending, err error) {
 func (s *Server) describe(batch *seampb.ResponseBatch, pinged bool) {
 	*batch = seampb.ResponseBatch{Avoid: s.Draining()}
 	s.withStore(func(st Store) {
-		batch.Now, batch.Avoid, batch.Slow = sureTimeOf(st), batch.Avoid || st.Lagging(), st.Slow()
+		// A store that lags still leads what it leads. Avoid would send each such call to another node first.
+		batch.Now, batch.Slow = sureTimeOf(st), st.Slow() || st.Lagging()
 	})
 	if pinged {
 		batch.Cluster, batch.Process = s.introduce()

@@ -34,13 +34,14 @@ type fakeStore struct {
 	value  []byte
 	reads  atomic.Int64
 	hung   atomic.Bool
+	lags   atomic.Bool
 	unsure atomic.Bool
 	writes chan func()
 }
 
 func (f *fakeStore) Time() (int64, bool) { return 42, !f.unsure.Load() }
 func (f *fakeStore) Slow() bool          { return false }
-func (f *fakeStore) Lagging() bool       { return false }
+func (f *fakeStore) Lagging() bool       { return f.lags.Load() }
 func (f *fakeStore) Hung() bool          { return f.hung.Load() }
 func (f *fakeStore) Stalled() bool       { return false }
 func (f *fakeStore) Unrecorded() int     { return 0 }
@@ -422,4 +423,15 @@ func TestRefusalForWantOfMemoryShowsAsOverload(t *testing.T) {
 	account := f.pool.Open("client", false, func() {}, time.Now())
 	defer account.Close()
 	f.eventually("the node to say that it is overloaded", func() bool { return !account.Take(f.pool.Largest()+1) && f.Overloaded() })
+}
+
+func TestLaggingNodeSaysThatItIsSlowAndNotThatItDrains(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, lags := range []bool{true, false} {
+		f.fake.lags.Store(lags)
+		var batch seampb.ResponseBatch
+		if f.describe(&batch, false); batch.Avoid || batch.Slow != lags {
+			t.Errorf("lagging is %t, and it says {%v}", lags, &batch)
+		}
+	}
 }
