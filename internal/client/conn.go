@@ -114,7 +114,7 @@ func (cn *conn) enqueue(k *call, sender *Batch) *seampb.Error {
 	cn.pending.put(k.req.Tag, k)
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
-	cn.crowding.note(k.sent, cn.pending.count, cn.watch.quickest)
+	cn.crowding.note(k.sent, cn.pending.count, cn.watch.roundTrip)
 	if k.isFollowerGet() {
 		cn.track(k)
 	}
@@ -187,9 +187,10 @@ func (cn *conn) handshake() error {
 		return err
 	}
 	accepted.Store(true)
-	sent := c.mono()
-	pong, err := link.greet()
-	roundTrip := c.mono() - sent
+	pong, roundTrip, err := link.greet(c.mono)
+	if err == nil && roundTrip > pingAfter && cn.n.down.Load() { // it may have waited for the end of a stall
+		pong, roundTrip, err = link.greet(c.mono)
+	}
 	if err == nil {
 		err = cn.n.checkSeconded(cn.ctx, pong)
 	} else if c.config.TLS == nil && (errors.Is(err, errHungUp) || errors.Is(err, syscall.ECONNRESET)) {
@@ -211,7 +212,6 @@ func (cn *conn) handshake() error {
 	cn.link, cn.open = link, true
 	cn.n.greeter.Store(pong.Process.GetStore())
 	cn.watch.roundTrip, cn.watch.earned = roundTrip, cn.n.markUp(roundTrip)
-	cn.watch.quickest = roundTrip
 	cn.questions.usual.Store(int64(max(roundTrip, 1)))
 	cn.heard(pong)
 	close(cn.opened)

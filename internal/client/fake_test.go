@@ -66,8 +66,10 @@ type fakeNode struct {
 	advertised string
 	stop       func() // closes the listener and its connections
 	// frozen makes the node silent, with its connections open.
-	frozen   atomic.Bool
-	draining atomic.Bool
+	frozen atomic.Bool
+	// stalledUntil does so for a while.
+	stalledUntil atomic.Pointer[time.Time]
+	draining     atomic.Bool
 	// copied makes it a process that the others have not admitted.
 	copied  atomic.Bool
 	batches atomic.Int64
@@ -120,6 +122,9 @@ func (n *fakeNode) converse(lifetime context.Context, nc net.Conn, answerBatch f
 		body, err := frame.Read(in, 2*maxRequestBytes)
 		if n.frozen.Load() {
 			<-lifetime.Done()
+		}
+		if until := n.stalledUntil.Load(); until != nil {
+			time.Sleep(time.Until(*until))
 		}
 		if err != nil || lifetime.Err() != nil {
 			return

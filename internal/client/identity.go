@@ -82,7 +82,7 @@ func (c *Client) ping(ctx context.Context, addr string) *seampb.ResponseBatch {
 	if err != nil {
 		return nil
 	}
-	pong, err := link.greet()
+	pong, _, err := link.greet(c.mono)
 	if err != nil {
 		return nil
 	}

@@ -66,7 +66,7 @@ func (cn *conn) timeAnswer(tag uint64) {
 		s.running = false
 		trip := cn.n.c.mono() - s.began
 		cn.n.latency.note(trip)
-		cn.watch.quickest = min(cn.watch.quickest, trip)
+		cn.watch.roundTrip = min(cn.watch.roundTrip, trip)
 	}
 }
 

@@ -94,11 +94,12 @@ func (c *Client) hangUpIfDistrusted(ctx context.Context, conn *tls.Conn, verify 
 	}
 }
 
-// greet pings a link that nobody else has yet, and returns the answer.
-func (l *link) greet() (*seampb.ResponseBatch, error) {
+// greet pings a link that nobody else has yet, and returns the answer and how long it took.
+func (l *link) greet(mono func() time.Duration) (*seampb.ResponseBatch, time.Duration, error) {
+	sent, pong := mono(), new(seampb.ResponseBatch)
 	l.send(nil)
-	pong := new(seampb.ResponseBatch)
-	return pong, l.receive(pong)
+	err := l.receive(pong)
+	return pong, mono() - sent, err
 }
 
 // send runs under sending. It writes an encoded RequestBatch, and does not keep it. A failure is left to

@@ -49,10 +49,11 @@ type node struct {
 	// askedForMark is full while the node owes its high-water mark.
 	askedForMark chan struct{}
 
-	mu         sync.Mutex
-	silencedAt time.Duration // when it was last given up as silent; 0 once it is back
-	earned     time.Duration // timeout beyond minSilence...
-	earnedAt   time.Duration // ...and when
+	mu sync.Mutex
+	// clearBy is set while it is given up as silent: the time by which a thin link would have carried the largest request.
+	clearBy  time.Duration
+	earned   time.Duration // timeout beyond minSilence...
+	earnedAt time.Duration // ...and when
 }
 
 // usable reports whether requests should be sent to the node. If not, it sees
@@ -122,10 +123,10 @@ func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.R
 	return resp, nil
 }
 
-func (n *node) markSilent() {
+func (n *node) markSilent(inTransit time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.silencedAt = n.c.mono()
+	n.clearBy = n.c.mono() + inTransit
 }
 
 // markUp notes that a new connection was answered after roundTrip, and returns
@@ -133,7 +134,7 @@ func (n *node) markSilent() {
 //
 // A node that is back at once after being given up was slow, not gone: a large
 // message on a thin link, say. It earns twice the timeout, or that message
-// would never get through.
+// would never get through. One that comes back later had stalled, and earns nothing.
 func (n *node) markUp(roundTrip time.Duration) (earned time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -141,10 +142,10 @@ func (n *node) markUp(roundTrip time.Duration) (earned time.Duration) {
 	if now-n.earnedAt > earnedLasts {
 		n.earned = 0
 	}
-	if n.silencedAt != 0 && now-n.silencedAt < minSilence+4*roundTrip {
+	if n.clearBy != 0 && now-n.clearBy < minSilence+4*roundTrip {
 		n.earned, n.earnedAt = min(2*n.earned+minSilence, maxSilence-minSilence), now
 	}
-	n.silencedAt = 0
+	n.clearBy = 0
 	n.firstDialed.Store(0)
 	n.down.Store(false)
 	return n.earned

@@ -56,8 +56,7 @@ type watch struct {
 	// slack is for a node that has lately been slow to answer pings, and yet did.
 	// To ask others as well would only add to an overload.
 	slack     time.Duration
-	roundTrip time.Duration // of the first ping
-	quickest  time.Duration // round trip so far; the first may have met a busy node
+	roundTrip time.Duration // the quickest so far, since any other may have met a busy or stalled node
 	earned    time.Duration // timeout beyond minSilence, which wears off
 	ping      bool          // the writer is to send one
 	// led counts the calls that it has served as a shunned leader since the last check.
@@ -82,14 +81,13 @@ func (w *watch) expect() {
 
 // heard runs under mu, and takes in what a batch says besides its responses.
 func (cn *conn) heard(batch *seampb.ResponseBatch) {
-	asked := longAgo
+	w, asked := &cn.watch, longAgo
 	if n := len(batch.Responses); n > 0 {
 		if k := cn.pending.get(batch.Responses[n-1].Tag); k != nil {
-			asked = k.sent
+			asked, w.roundTrip = k.sent, min(w.roundTrip, cn.n.c.mono()-k.sent)
 		}
 	}
 	cn.n.c.observeClock(batch.Now, asked)
-	w := &cn.watch
 	w.slack = max(w.slack, min(2*(w.quiet-pingAfter-w.roundTrip), maxSlack))
 	w.owed, w.quiet = false, 0
 	if batch.Cluster != "" {
@@ -139,9 +137,15 @@ func (cn *conn) check() {
 	refused := cn.windows.age(now, now-cn.watch.checked)
 	cn.watch.checked = now
 	calls, failure, reason := cn.inspect()
+	largest := 0
+	if reason == errSilent {
+		for _, k := range cn.pending.all {
+			largest = max(largest, k.size)
+		}
+	}
 	cn.mu.Unlock()
 	if reason == errSilent {
-		cn.n.markSilent()
+		cn.n.markSilent(time.Duration(largest) * byteTime)
 	}
 	if reason != nil {
 		cn.close(reason)
