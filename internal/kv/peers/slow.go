@@ -18,6 +18,9 @@ const (
 	// Peers whose own work waits longer than roomyWait have little room for more leaders, and in a
 	// cluster at its peak the queue gathers at any store. The factor then grows with their wait.
 	roomyWait = 2500 * time.Microsecond
+	// Moving leaders onto busy peers costs more than a small wait does. A wait is small below busyParts
+	// times that of the peers' work, up to smallWait.
+	busyParts, smallWait = 8, 10 * time.Millisecond
 	// A store is avoided once toAvoid of its last avoidWithin windows were slow. With nothing to lead
 	// it looks better than it is, so it stays avoided while toStay of the last stayWithin are.
 	toAvoid, avoidWithin = 4, 5
@@ -56,14 +59,16 @@ type verdict struct {
 	probation, until time.Duration
 	// needed counts the windows toward toRecall.
 	needed int
+	stalls stalls
 }
 
 // excess returns the wait that is furthest beyond its limit, and how far, or 0.
 func (v *verdict) excess(own, usual Waits, margin time.Duration) (cause Cause, excess time.Duration) {
 	factor := v.factor * max(1, float64(usual[CPU])/float64(roomyWait))
+	small := min(busyParts*usual[CPU], smallWait)
 	for c := range own {
 		limit := time.Duration(factor * float64(usual[c]))
-		if over := own[c] - limit - margin; limit != 0 && over > excess {
+		if over := own[c] - limit - margin; limit != 0 && own[c] >= small && over > excess {
 			cause, excess = Cause(c), over
 		}
 	}
@@ -76,7 +81,7 @@ func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duratio
 	if v.history <<= 1; excess > 0 {
 		v.history++
 	}
-	if _, earlier := v.excess(v.Waits, usual, margin); excess+earlier == 0 && usual[CPU] >= overworkedWait {
+	if _, earlier := v.excess(v.Waits, usual, margin); excess == 0 && (earlier == 0 || v.stalls.avoided) && usual[CPU] >= overworkedWait {
 		v.needed++
 	} else {
 		v.needed = 0
@@ -87,18 +92,24 @@ func (v *verdict) judge(now time.Duration, own, usual Waits, margin time.Duratio
 			v.Shed = min(2*v.Shed, 1)
 		}
 	case excess > 0 && v.slowAmong(avoidWithin) >= toAvoid:
-		if v.Shed = firstShed; v.probation == 0 || now > v.until+relapseWithin {
-			v.probation = firstProbation
-		} else {
-			v.probation = min(2*v.probation, longestProbation)
-		}
+		v.Shed = firstShed
+		v.lengthenProbation(now, relapseWithin)
 	case v.Shed > 0 && now < v.until && v.needed < toRecall:
 		return
 	default:
-		v.Pace = Pace{Waits: own}
+		v.Pace, v.stalls.avoided = Pace{Waits: own}, false
 		return
 	}
 	v.Waits, v.cause, v.usual, v.until = own, cause, usual[cause], now+v.probation
+}
+
+// lengthenProbation doubles it, unless the last one ended longer ago than the memory.
+func (v *verdict) lengthenProbation(now, memory time.Duration) {
+	if v.probation == 0 || now > v.until+memory {
+		v.probation = firstProbation
+	} else {
+		v.probation = min(2*v.probation, longestProbation)
+	}
 }
 
 func (v *verdict) slowAmong(windows int) int { return bits.OnesCount64(v.history % (1 << windows)) }
@@ -123,7 +134,14 @@ func (t *Table) endWindow(all []*peer, now time.Duration) {
 			own[Network] = trip
 		}
 	}
-	t.verdict.judge(now, own, usualWaits(judges), margin)
+	v, usual := &t.verdict, usualWaits(judges)
+	if v.Shed == 0 && !t.leading && int64(now) < t.lagUntil.Load() {
+		// It gets no leaders while it catches up, and that work says nothing of how it would lead.
+		v.Waits, v.history = own, 0
+	} else {
+		v.judge(now, own, usual, margin)
+	}
+	v.judgeStall(now, heard, own, usual)
 }
 
 // usualWaits returns the medians of those that at least two peers have measured. Between two
@@ -149,6 +167,13 @@ func (t *Table) AvoidWhenSlower(factor float64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.verdict.factor = factor
+}
+
+// SetLeading says whether this store has leaders, and means to keep them.
+func (t *Table) SetLeading(leading bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.leading = leading
 }
 
 // Pace returns what a store, which may be this one, last said of its speed.

@@ -54,13 +54,53 @@ func TestShedding(t *testing.T) {
 }
 
 func TestAQueueIsNoSlownessWhenThePeersHaveOneToo(t *testing.T) {
-	for usual, want := range map[time.Duration]float64{time.Millisecond: 1, 10 * time.Millisecond: 0} {
+	for usual, want := range map[time.Duration]float64{2500 * time.Microsecond: 1, 10 * time.Millisecond: 0} {
 		v := verdict{factor: 2}
 		for now := range time.Duration(20) {
 			v.judge(now*window, Waits{CPU: 5 * usual}, Waits{CPU: usual}, busyMargin)
 		}
 		if v.Shed != want {
 			t.Errorf("with five times its peers' %v it sheds %v", usual, v.Shed)
+		}
+	}
+}
+
+func TestSmallWaitIsSlownessOnlyBesideIdlePeers(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		own, usual time.Duration
+		want       float64
+	}{{5 * ms, ms / 5, 1}, {5 * ms, ms, 0}, {9 * ms, 2 * ms, 0}, {11 * ms, 2 * ms, 1}} {
+		for _, cause := range []Cause{Network, Disk, CPU} {
+			v, own, usual := verdict{factor: 1.5}, Waits{c.usual, c.usual, c.usual}, Waits{c.usual, c.usual, c.usual}
+			own[cause] = c.own
+			for now := range time.Duration(20) {
+				v.judge(now*window, own, usual, busyMargin)
+			}
+			if v.Shed != c.want {
+				t.Errorf("with a %v wait of %v against %v, it sheds %v", cause, c.own, c.usual, v.Shed)
+			}
+		}
+	}
+}
+
+func TestStoreThatLeadsNothingIsNotJudgedWhileItCatchesUp(t *testing.T) {
+	for _, c := range []struct{ leading, lagging, avoided bool }{{false, true, false}, {true, true, true}, {false, false, true}} {
+		w := newWorld(0, 0, 0)
+		slow := w.stores[0]
+		slow.AvoidWhenSlower(2)
+		slow.SetLeading(c.leading)
+		for range 50 {
+			for _, s := range w.stores {
+				s.NoteSync(time.Millisecond)
+			}
+			if slow.NoteSync(time.Second); c.lagging {
+				slow.NoteLag()
+			}
+			w.run(Interval)
+		}
+		if why := slow.Slowness(); why != nil != c.avoided {
+			t.Errorf("%+v: its slowness is {%v}", c, why)
 		}
 	}
 }

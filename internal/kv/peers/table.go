@@ -26,6 +26,8 @@ const (
 	busySilence = timeout - 2*Interval
 	// lagLasts is how long after the last sign of it a store is taken to lag.
 	lagLasts = 1500 * time.Millisecond
+	// A store whose ticks are stoppedAfter apart has been stopped.
+	stoppedAfter = 3 * Interval
 	// maxWorkers is far more than a store has.
 	maxWorkers = 1024
 )
@@ -71,6 +73,7 @@ type Table struct {
 	ticks    int
 	delay    peak
 	verdict  verdict
+	leading  bool
 	// A store that was itself paused blames nobody until this time.
 	graceUntil time.Duration
 	// No peer that was heard by the last tick falls silent before expiresAt.
@@ -301,14 +304,14 @@ func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
 	now := t.clock.source.Mono()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if now-t.lastTick > 3*Interval {
+	all := t.sorted()
+	if t.noteStall(all, now, now-t.lastTick); now-t.lastTick > stoppedAfter {
 		t.graceUntil = now + timeout/2
 		t.NoteLag()
 	}
 	t.lastTick, t.own, t.expiresAt = now, own, never
 	t.delay.fade()
 	anySick := false
-	all := t.sorted()
 	if t.ticks++; t.ticks%windowTicks == 0 {
 		t.endWindow(all, now)
 	}

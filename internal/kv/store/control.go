@@ -104,6 +104,8 @@ func (c *control) tick() {
 	s.env.WatchFellows()
 	s.env.Peers.SetSpanDeletesFull(s.env.SpanDeletesFull(s.env.Settings().NodeMemory))
 	heartbeats, changes := s.env.Peers.Tick(c.health())
+	own, _ := s.env.Cluster().Store(s.env.Store)
+	s.env.Peers.SetLeading(own.Leaders > 0 && !own.Draining)
 	for _, b := range heartbeats {
 		s.network.Send(b)
 	}
