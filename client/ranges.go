@@ -25,7 +25,7 @@ import (
 //		LiveBytes           int64
 //		// StoredBytes also counts history, span deletes and request records.
 //		StoredBytes int64
-//		// Load is in requests a second.
+//		// Load is in small requests a second. A large one counts as several.
 //		Load float64
 //		// MergeStatus says why the range is not absorbing its right neighbor.
 //		MergeStatus string

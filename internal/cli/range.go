@@ -83,7 +83,7 @@ why a range is not absorbing its right neighbor.`,
 }
 
 func writeRanges(w io.Writer, ranges []rangeJSON) error {
-	t := newTable(w, "ID", "START", "END", "GEN", "SIZE", "STORED", "REQ/S", "LEADER", "FOLLOWERS", "MERGE")
+	t := newTable(w, "ID", "START", "END", "GEN", "SIZE", "STORED", "LOAD", "LEADER", "FOLLOWERS", "MERGE")
 	for _, r := range ranges {
 		followers := slices.DeleteFunc(r.Replicas, func(addr string) bool { return addr == r.Leader })
 		for _, addr := range r.Learners {

@@ -137,7 +137,7 @@ func newStatus() *cobra.Command {
 }
 
 func nodeTable(w io.Writer, nodes []nodeJSON) table {
-	t := newTable(w, "ID", "ADDRESS", "STATE", "ZONE", "MACHINE", "REPLICAS", "LEADERS", "REQ/S")
+	t := newTable(w, "ID", "ADDRESS", "STATE", "ZONE", "MACHINE", "REPLICAS", "LEADERS", "LOAD")
 	for _, n := range nodes {
 		t.row(n.ID, n.Addr, n.State, n.Zone, n.Machine, n.Replicas, n.Leaders, n.Load)
 	}

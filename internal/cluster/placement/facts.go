@@ -46,7 +46,7 @@ type Store struct {
 	Replicas, Leaders int
 	// So many of those are of ranges that should have five replicas, and so many leaders prefer a zone.
 	ReplicasOfFive, LeadersOfFive, ZonedLeaders int
-	// Load is the requests a second served by the ranges that it leads.
+	// Load is the cost of what the ranges that it leads serve, in small requests a second.
 	Load float64
 	// Shed is as a Member has it, but older.
 	Shed float64

@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// While a range is hot, one request in sampleEvery has its key kept.
-	sampleEvery = 31
-	sampleSize  = 256
+	// Load is counted in small requests. So many bytes, or so many items of a scan, cost about as much as one more.
+	bytesPerRequest, itemsPerRequest = 4 << 10, 16
+	// While a range is hot, one small request in sampleEvery has its key kept. A large one has it kept mostCopies times at most.
+	sampleEvery, mostCopies = 31, 8
+	sampleSize              = 256
 	// A split must leave the left half one in leastShare of the newest samples.
 	leastShare = 12
 	// hotFor is how long a range must be hot before it splits by load. One that is several
@@ -31,16 +33,18 @@ const (
 // Meter is a replica's traffic and its recent past. Followers keep one too, so that
 // a new leader has something to decide by.
 type Meter struct {
-	requests atomic.Uint64
-	rate     atomic.Uint64
-	hot      atomic.Bool
+	// bulk is what large requests cost beyond one each.
+	requests, bulk atomic.Uint64
+	rate           atomic.Uint64
+	hot            atomic.Bool
 
 	mu sync.Mutex
 	// samples are oldest first.
 	samples [][]byte
 
 	// The rest belongs to the worker.
-	counted uint64
+	counted, countedBulk uint64
+	bulkRate             float64
 	// heat is how many times too hot the range is.
 	heat                     float64
 	countedAt, hotSince      time.Duration
@@ -58,27 +62,61 @@ func (m *Meter) Begin(now, witnessed time.Duration) {
 
 // Count takes a request. It may be called from anywhere.
 func (m *Meter) Count(key []byte) {
-	n := m.requests.Add(1)
-	if n%sampleEvery != 0 || !m.hot.Load() {
+	if m.requests.Add(1)%sampleEvery == 0 {
+		m.keep(key, 1)
+	}
+}
+
+// CountBytes takes the size of what a request read or wrote. It may be called from anywhere.
+func (m *Meter) CountBytes(key []byte, size int) {
+	if cost := uint64(size / bytesPerRequest); cost > 0 {
+		total := m.bulk.Add(cost)
+		m.keep(key, min(total/sampleEvery-(total-cost)/sampleEvery, mostCopies))
+	}
+}
+
+func (m *Meter) keep(key []byte, copies uint64) {
+	if copies == 0 || !m.hot.Load() {
 		return
 	}
+	key = bytes.Clone(key)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.samples = append(m.samples[max(len(m.samples)+1-sampleSize, 0):], bytes.Clone(key))
+	for range copies {
+		m.samples = append(m.samples[max(len(m.samples)+1-sampleSize, 0):], key)
+	}
 }
 
 // CountWrite takes a write. A step counts once for each key that it locks.
 func (m *Meter) CountWrite(w *seampb.Write) {
 	if w.Step == nil {
 		m.Count(w.Key)
+		m.CountBytes(w.Key, len(w.Mutation.GetValue()))
 		return
 	}
 	for l := range steps.Locks(w.Step.Locks) {
 		m.Count(l.Key)
 	}
+	if w.Step.Kind == seampb.SessionStep_EXCHANGE { // a Commit's cost goes with its home, whatever the bounds are
+		m.CountBytes(w.Key, len(w.Step.Parts))
+	}
 }
 
-// Load is in requests a second. It may be called from anywhere.
+// CountScan takes a read of a span, and its response. One that only passes through the range counts for no
+// more than what it found there, since a split would add to the rest of its cost and a merge would save it.
+// It may be called from anywhere.
+func (m *Meter) CountScan(bounds, span keys.Span, resp *seampb.Response) {
+	if resp.More || !span.Covers(bounds) {
+		m.Count(span.Start)
+	}
+	size := int(resp.Count) * (bytesPerRequest / itemsPerRequest)
+	for _, item := range resp.Items {
+		size += len(item.Value)
+	}
+	m.CountBytes(span.Start, size)
+}
+
+// Load is in small requests a second. It may be called from anywhere.
 func (m *Meter) Load() float64 { return float64(m.rate.Load()) }
 
 // Sample works out the load, about once a second.
@@ -87,9 +125,11 @@ func (m *Meter) Sample(now time.Duration, env *storeenv.Env) {
 	if elapsed < 900*time.Millisecond {
 		return
 	}
-	total := m.requests.Load()
-	rate := int64(float64(total-m.counted) / elapsed.Seconds())
-	m.counted, m.countedAt = total, now
+	total, bulk := m.requests.Load(), m.bulk.Load()
+	// Bulk counts only as far as it lasts, so that a single pass over the data moves nothing and holds up no merge.
+	bulkRate := float64(bulk-m.countedBulk) / elapsed.Seconds()
+	rate := int64(float64(total-m.counted)/elapsed.Seconds() + min(bulkRate, m.bulkRate))
+	m.counted, m.countedBulk, m.bulkRate, m.countedAt = total, bulk, bulkRate, now
 	m.rate.Store(uint64(rate))
 	if rate > env.Settings().RangeColdLoad {
 		m.busyAt = now

@@ -4,8 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 func TestHotRangeSplitsOnlyIfThatDividesItsLoad(t *testing.T) {
@@ -27,6 +32,41 @@ func TestHotRangeSplitsOnlyIfThatDividesItsLoad(t *testing.T) {
 		}
 		if key := m.busyMedian(keys.Span{}); (key != nil) != c.splits {
 			t.Errorf("%s: the key to split at is %q", c.name, key)
+		}
+	}
+}
+
+func TestLoadIsCountedByCost(t *testing.T) {
+	span := func(start, end string) keys.Span { return keys.Span{Start: []byte(start), End: []byte(end)} }
+	write := func(size int) func(*Meter) {
+		return func(m *Meter) { m.CountWrite(&seampb.Write{Mutation: &seampb.Mutation{Value: make([]byte, size)}}) }
+	}
+	scan := func(of keys.Span, resp *seampb.Response) func(*Meter) {
+		return func(m *Meter) { m.CountScan(span("c", "f"), of, resp) }
+	}
+	for name, c := range map[string]struct {
+		request func(*Meter)
+		// The loads of the first second and of the next.
+		first, then float64
+	}{
+		"a small write":                  {write(250), 1, 1},
+		"a large write":                  {write(64 << 10), 1, 17},
+		"a large part of a transaction":  {func(m *Meter) { m.CountWrite(&seampb.Write{Step: &seampb.SessionStep{Parts: make([]byte, 64<<10)}}) }, 0, 16},
+		"a scan that passes through":     {scan(span("c", "z"), &seampb.Response{Count: 1}), 0, 0},
+		"a scan that begins here":        {scan(span("d", "z"), &seampb.Response{}), 1, 1},
+		"a scan that ends here":          {scan(span("c", "e"), &seampb.Response{}), 1, 1},
+		"a scan that reaches its limit":  {scan(span("c", "z"), &seampb.Response{Count: 1, More: true}), 1, 1},
+		"a count of many keys":           {scan(span("c", "z"), &seampb.Response{Count: 1600}), 0, 100},
+		"a scan that finds a large item": {scan(span("c", "z"), &seampb.Response{Count: 1, Items: []*seampb.Item{{Value: make([]byte, 64<<10)}}}), 0, 16},
+	} {
+		m, env := new(Meter), new(storeenv.Env)
+		env.SetSettings(new(settings.Default()))
+		env.Cluster = func() *placement.Cluster { return placement.NewCluster(nil) }
+		for i, want := range []float64{c.first, c.then} {
+			c.request(m)
+			if m.Sample(time.Duration(i+1)*time.Second, env); m.Load() != want {
+				t.Errorf("%s: in second %d the load is %v, want %v", name, i+1, m.Load(), want)
+			}
 		}
 	}
 }

@@ -117,7 +117,7 @@ func (r *Replica) Read(c admission.Call, now int64) (reading Reading, wait bool,
 // Handover returns the part that says when the replica may lose keys.
 func (r *Replica) Handover() *consistency.Handover { return r.handover }
 
-// Load is the requests a second that the replica has seen lately. It may be
+// Load is the small requests a second that the replica has seen lately. It may be
 // called from anywhere.
 func (r *Replica) Load() float64 { return r.meter.Load() }
 

@@ -138,7 +138,7 @@ type Stats struct {
 	DataBytes, HistoryBytes int64
 	// Wrong replicas are diverged and not yet replaced, and Disputed ones may be wrong.
 	Wrong, Disputed int
-	// Load is the requests a second at the ranges that the store leads.
+	// Load is that of the ranges that the store leads.
 	Load float64
 	// Pressure is how long foreground work waits, and Rested how long background
 	// work has yielded to it.

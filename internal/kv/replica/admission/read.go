@@ -53,6 +53,7 @@ type Reading struct {
 	// Fetch takes the place of the response if the read would wait for the disk.
 	Fetch  Fetch
 	pinned *mvcc.View
+	meter  *controller.Meter
 }
 
 // Read takes a read through the gate, at the given time of the cluster's clock.
@@ -88,13 +89,14 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 	}
 	reply := c.Arena.Reply()
 	reply.Response.Timestamp, reply.Response.ByFollower = at, read.Mode != seampb.Read_CURRENT && !v.Serving
-	reading = Reading{Call: c, View: v, Response: &reply.Response}
+	reading = Reading{Call: c, View: v, Response: &reply.Response, meter: r.meter}
 	if !c.Fetched {
 		r.count(v, read, at, now)
 	}
 	switch {
 	case read.Shape == seampb.Read_GET && !read.IfUnchanged:
 		err = reading.get(r.env.Engine, &reply.Item)
+		r.meter.CountBytes(read.Key, len(reading.Response.GetItem().GetValue()))
 	case read.Shape == seampb.Read_BOUNDS:
 		err = eval.Scan(nil, v.Span, at, read, reading.Response)
 		if read.Describe {
@@ -194,7 +196,7 @@ func (r *Reader) earliestFor(read *seampb.Read, now int64) int64 {
 }
 
 func (r *Reader) count(v *lifecycle.View, read *seampb.Read, at, now int64) {
-	if read.Shape != seampb.Read_CHANGES { // a feed asks every range, so a split would only add to its load, and a merge lessens it
+	if read.Shape == seampb.Read_GET && !read.IfUnchanged { // Finish counts the others that depend on the range's keys
 		r.meter.Count(read.Key)
 	}
 	r.env.Counters.Reads.Add(1)
@@ -231,10 +233,13 @@ func (g *Reading) Finish() error {
 		return nil
 	}
 	defer g.pinned.Close()
-	if read := g.Call.Request.Read; read.Shape == seampb.Read_CHANGES {
+	read := g.Call.Request.Read
+	if read.Shape == seampb.Read_CHANGES { // a feed asks every range, so it is no part of their load
 		return eval.Changes(g.pinned, g.View.Span, g.View.Recall, read, g.Response)
 	}
-	return eval.Scan(g.pinned, g.View.Span, g.Response.Timestamp, g.Call.Request.Read, g.Response)
+	err := eval.Scan(g.pinned, g.View.Span, g.Response.Timestamp, read, g.Response)
+	g.meter.CountScan(g.View.Span, eval.SpanOf(read), g.Response)
+	return err
 }
 
 // Discard takes the place of Finish for a slow read that will not be answered.
