@@ -37,9 +37,9 @@ type seam struct {
 }
 
 // seamSettings let a run of a minute show the hard part: emptied ranges merge in
-// seconds, old spans are too large to merge before that, and a node that was away
-// for seconds needs snapshots. The rest are the defaults.
-var seamSettings = []string{"range.merge-after=2s", "range.min-bytes=16KiB", "log.max-entries=1000"}
+// seconds, and old spans are too large to merge before that. A node that was away
+// then needs snapshots that subsume the ranges which merged. The rest are the defaults.
+var seamSettings = []string{"range.merge-after=2s", "range.min-bytes=16KiB"}
 
 // makeCerts fills a folder with certificates, and returns a client's configuration.
 func makeCerts(ctx context.Context, program, dir string) (*tls.Config, error) {
