@@ -70,6 +70,8 @@ type callState struct {
 	// covering is set for a read that must be no earlier than the stores' high-water marks.
 	// uncovered is set once a round has failed to bring enough of them.
 	covering, uncovered bool
+	// insists is set for a read at a provisional timestamp, which fails if its keys have been written since.
+	insists bool
 	// future is a replica's word that the read's timestamp is in the future, while the marks are asked about that.
 	future *seampb.Error
 	// batch is the one that started it, if any.
@@ -242,7 +244,7 @@ func (k *call) finish(resp *seampb.Response, err error) {
 		return
 	}
 	k.bequeathRetries(resp != nil)
-	if resp.GetChanged() && k.req.Read.GetIfUnchanged() {
+	if resp.GetChanged() && k.insists {
 		resp, err = nil, ErrProvisional
 	}
 	k.c.clock.reach(resp.GetTimestamp())

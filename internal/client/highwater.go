@@ -73,7 +73,7 @@ func (m *markRounds) run(c *Client) {
 			case k.future != nil:
 				go k.judgeFuture(round.mark, covered)
 			case covered:
-				read.NotBefore, ready = round.mark, append(ready, k)
+				read.NotBefore, ready = max(read.NotBefore, round.mark), append(ready, k)
 			case k.uncovered && round.now != 0:
 				go k.goOnUncovered(scan.Uncovered{Floor: max(round.mark, round.now)})
 			default: // a node that was down may be back
@@ -161,6 +161,7 @@ func Provisional(timestamp int64) bool { return seampb.Provisional(timestamp) }
 func (k *call) insistOnCover() {
 	if read := k.req.Read; read.Mode == seampb.Read_AT && read.Shape != seampb.Read_BOUNDS && Provisional(read.Timestamp) {
 		read.Mode, read.IfUnchanged, read.Relay, k.target = seampb.Read_CURRENT, true, false, target{leader: true}
+		k.insists = true
 	}
 }
 

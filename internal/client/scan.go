@@ -145,7 +145,7 @@ func (c *Client) newScan(ctx context.Context, kind *callKind, start, end []byte,
 	o := readOptionsOf(options)
 	s := &scan.Scan{
 		Cluster: scanner{c: c, ctx: sharingTimeout(ctx), target: o.target, covering: o.covering, coveredAt: o.coveredAt}, Span: span, Shape: seampb.Read_SCAN, Reverse: o.reverse,
-		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging,
+		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging, Optimistic: true,
 	}
 	if o.keysOnly {
 		s.Shape = seampb.Read_KEYS
@@ -188,5 +188,5 @@ func (c *Client) instant(ctx context.Context, spans []Span, covering bool) (int6
 		}
 		checked, via.passesHolds = append(checked, keys.Only(key)), true
 	}
-	return scan.Fix(via, covering, checked...)
+	return scan.Instant(via, covering, checked...)
 }

@@ -78,15 +78,11 @@ func (s scanner) Tail(span keys.Span, ranges int) keys.Span { return s.c.tail(s.
 func (s scanner) Now() int64     { return s.c.estimate() }
 func (s scanner) Random() uint64 { return rand.Uint64() }
 
-// longestLocking is the most time that a scan gives to a transaction, before it tries fences again.
-const longestLocking = 10 * time.Second
-
 // Transact lends no limited caller the node's right to lock.
-func (s scanner) Transact(t *seampb.Txn) (int64, error) {
+func (s scanner) Transact(t *seampb.Txn, limit time.Duration) (int64, error) {
 	if limited := s.c.config.Limited; limited != nil && limited(s.ctx) {
 		return 0, ErrRefused
 	}
-	limit := longestLocking
 	if deadline, ok := s.ctx.Deadline(); ok {
 		limit = min(limit, time.Until(deadline)*3/4)
 	}

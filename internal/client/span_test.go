@@ -162,7 +162,7 @@ func TestScansAskNoMoreThanTheyNeed(t *testing.T) {
 			{"k010", "k014", 0, 1},
 			{"k010", "", 3, 1},
 			{"k010", "k014", 2, 1},
-			{"k010", "k020", 0, 6},
+			{"k010", "k020", 0, 7},
 			{"k010", "", 8, 10},
 		} {
 			f.sightings()

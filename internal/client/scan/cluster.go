@@ -39,8 +39,8 @@ type Cluster interface {
 	Tail(span keys.Span, ranges int) keys.Span
 	// Wide reports whether a span seems to have so many leaders that a node should seal it for the caller.
 	Wide(keys.Span) bool
-	// Transact runs a transaction that only reads, and returns its timestamp. It leaves the caller time to go on if that fails.
-	Transact(*seampb.Txn) (int64, error)
+	// Transact runs a transaction that only reads, and returns its timestamp. It gives up after so long, or sooner to leave the caller time to go on.
+	Transact(t *seampb.Txn, within time.Duration) (int64, error)
 	// Pause waits for up to that long.
 	Pause(time.Duration) error
 	// Now is the cluster's clock. No answer depends on it.

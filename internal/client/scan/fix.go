@@ -13,6 +13,8 @@ const (
 	maxAttempts = 16
 	// No fence lasts longer on prompt disks. A scan whose attempts do turns to locks.
 	longestFence = 2 * time.Second
+	// longestLocking is the most time that it gives to those, before it tries fences again.
+	longestLocking = 10 * time.Second
 	// A relay's round fails for all its callers at once. If they then sealed for themselves, they would spoil its next.
 	relayAttempts = 2
 	// A range is busy if it was written to this lately.
@@ -127,7 +129,7 @@ func lock(c Cluster, spans []keys.Span, want aim) (timestamp int64, ok bool) {
 			t.Then = append(t.Then, &seampb.Step{Kind: seampb.Step_READ, Key: span.Start, End: end})
 		}
 	}
-	timestamp, err := c.Transact(t)
+	timestamp, err := c.Transact(t, longestLocking)
 	return timestamp, err == nil && timestamp >= earliest
 }
 

@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"bytes"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -17,7 +15,7 @@ func (Uncovered) Error() string { return "no timestamp is known to cover all the
 
 // Fix is [Fix] for a provisional timestamp.
 func (u Uncovered) Fix(c Cluster, spans ...keys.Span) (int64, error) {
-	if len(spans) > 1 || !bytes.Equal(spans[0].End, keys.Next(spans[0].Start)) {
+	if len(spans) > 1 || isSpan(spans[0]) {
 		return fix(c, spans, aim{provisionalFloor: u.Floor})
 	}
 	// One key need not stand still. Its range is before the timestamp, and then past it, during the call.

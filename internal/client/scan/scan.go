@@ -40,6 +40,8 @@ type Scan struct {
 	Snapshot bool
 	// Fresh says that the caller will go on reading at a current scan's timestamp: see [seampb.Read.Fresh].
 	Fresh bool
+	// Optimistic has a current scan find its timestamp with [Instant].
+	Optimistic bool
 	// Want is the number of items after which to stop; 0 for all.
 	Want int
 	// Partial says that the timestamp need only be current for the keys that are read.
@@ -151,6 +153,9 @@ func (s *Scan) readProvisionally(u Uncovered) error {
 // of its ranges', which misses no write that any of them had acknowledged (R2).
 func (s *Scan) pick(part keys.Span) (latest int64, err error) {
 	if s.Mode == seampb.Read_CURRENT && !s.Snapshot {
+		if s.Optimistic {
+			return Instant(s.Cluster, s.Fresh, part)
+		}
 		return Fix(s.Cluster, s.Fresh, part)
 	}
 	w := Walk{Span: part, Width: MaxWidth, Relay: true}

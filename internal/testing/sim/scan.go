@@ -155,13 +155,13 @@ func (s *scanner) walk(w scan.Walk, span keys.Span) (more bool, err error) {
 
 func (s *scanner) Wide(keys.Span) bool { return false }
 
-func (s *scanner) Transact(t *seampb.Txn) (int64, error) {
+func (s *scanner) Transact(t *seampb.Txn, within time.Duration) (int64, error) {
 	running := s.c.running()
 	if !s.c.ScansLock || len(running) == 0 {
 		return 0, errors.New("the caller may not write")
 	}
 	s.c.counts.note(lockingScans)
-	call := running[0].Coordinator().TransactUnjudged(t, (s.deadline-s.c.now)*3/4, func(*seampb.Response) { s.c.After(0, func() { s.resume() }) })
+	call := running[0].Coordinator().TransactUnjudged(t, min(within, (s.deadline-s.c.now)*3/4), func(*seampb.Response) { s.c.After(0, func() { s.resume() }) })
 	if !s.wait(struct{}{}) || call.Response.Error != nil {
 		return 0, errOver
 	}

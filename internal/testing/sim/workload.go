@@ -167,6 +167,7 @@ func (w *workload) scanSpan() {
 		s.Want, s.Partial = 1+c.rnd.IntN(width), c.chance(0.5)
 	}
 	s.Reverse = s.Shape != seampb.Read_COUNT && width%3 == 0
+	s.Optimistic = width%2 == 0 // the others keep fences at work, which the simulator's few keys would seldom need
 	within := func() []byte { return w.keyAt(first + c.rnd.IntN(width)) }
 	var writeOn func(left int)
 	writeOn = func(left int) {

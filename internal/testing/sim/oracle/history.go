@@ -164,9 +164,9 @@ func (r *Read) Answered(reply *seampb.Response, from string) error {
 	}
 	first, limit := h.within(span)
 	switch {
-	case r.read.Mode == seampb.Read_AT && at != r.read.Timestamp:
+	case (r.read.Mode == seampb.Read_AT || r.read.IfUnchanged) && at != r.read.Timestamp:
 		return fmt.Errorf("asked for timestamp %d, and answered at %d", r.read.Timestamp, at)
-	case r.read.Mode == seampb.Read_CURRENT && r.read.Fix == nil:
+	case r.read.Mode == seampb.Read_CURRENT && r.read.Fix == nil && !r.read.IfUnchanged: // what that says is judged with its scan
 		if err := r.from(first).follows(at, limit); err != nil {
 			return err
 		}
