@@ -1,10 +1,9 @@
 package eval
 
 import (
-	"strconv"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/cell"
 )
 
 // outcome is what a chain of mutations makes of a key's present version.
@@ -13,7 +12,7 @@ type outcome struct {
 	change     seampb.Mutation_Kind
 	value      []byte
 	skipped    uint32
-	total      int64
+	counter    cell.Counter
 	belowFloor bool
 	// ran is set if some mutation's conditions held.
 	ran bool
@@ -22,7 +21,8 @@ type outcome struct {
 
 // decide is a pure function, so a replay can get the first attempt's outcome
 // again from the version that it saw.
-func decide(m *seampb.Mutation, present mvcc.Version) (o outcome) {
+func decide(m *seampb.Mutation, v mvcc.Version) (o outcome) {
+	present := &cell.Cell{Value: v.Value, Modified: v.Timestamp, Created: v.Created, Version: v.Count}
 	for ; m != nil && !allHold(m.Conditions, present); m = m.Otherwise {
 		o.skipped++
 	}
@@ -45,28 +45,23 @@ func decide(m *seampb.Mutation, present mvcc.Version) (o outcome) {
 	return o
 }
 
-func (o *outcome) add(m *seampb.Mutation, present mvcc.Version) {
-	var counter int64
-	if present.Live() {
-		var err error
-		if counter, err = strconv.ParseInt(string(present.Value), 10, 64); err != nil {
-			o.err = seampb.Declined(seampb.Decline_NOT_A_COUNTER, present.Value, 0, 0)
-			return
-		}
-	}
-	switch total, belowFloor, overflows := seampb.Add(counter, m.Delta, m.Floor); {
-	case belowFloor:
-		o.total, o.belowFloor = counter, true
-	case overflows:
-		o.err = seampb.Declined(seampb.Decline_OVERFLOW, nil, counter, m.Delta)
+func (o *outcome) add(m *seampb.Mutation, present *cell.Cell) {
+	counter := present.Counter()
+	switch reason := counter.Add(m.Delta, m.Floor); reason {
+	case seampb.Decline_UNSPECIFIED:
+		o.change, o.counter = seampb.Mutation_ADD, counter
+	case seampb.Decline_BELOW_FLOOR:
+		o.counter, o.belowFloor = counter, true
+	case seampb.Decline_NOT_A_COUNTER:
+		o.err = seampb.Declined(reason, present.Value, 0, 0)
 	default:
-		o.change, o.total = seampb.Mutation_ADD, total
+		o.err = seampb.Declined(reason, nil, counter.Total, m.Delta)
 	}
 }
 
-func allHold(conditions []*seampb.Condition, v mvcc.Version) bool {
+func allHold(conditions []*seampb.Condition, present *cell.Cell) bool {
 	for _, c := range conditions {
-		if !c.Holds(v.Value, v.Count, v.Created, v.Timestamp) {
+		if !present.Meets(c) {
 			return false
 		}
 	}
@@ -84,5 +79,5 @@ func (o *outcome) report(a *attempt, previous mvcc.Version, ts int64, out *seamp
 		previous.Value = nil
 	}
 	out.Item = previous.ItemIn(a.proposed.Item)
-	out.Skipped, out.Total, out.BelowFloor = o.skipped, o.total, o.belowFloor
+	out.Skipped, out.Total, out.BelowFloor = o.skipped, o.counter.Total, o.belowFloor
 }

@@ -9,41 +9,42 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/txn/cell"
 	"github.com/seamkv/seam/internal/txn/plan"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // asTransaction runs a write as its coordinator would at a timestamp, once its key has spilled.
-func asTransaction(t *testing.T, w *seampb.Write, cell plan.Cell, ts int64) (*seampb.Response, *seampb.RequestStatus, plan.Cell) {
+func asTransaction(t *testing.T, w *seampb.Write, held cell.Cell, ts int64) (*seampb.Response, *seampb.RequestStatus, cell.Cell) {
 	var p plan.Plan
 	var run plan.Run
 	check(t, p.Make(plan.Spill(w)))
 	run.Begin(&p)
-	run.See(0, w.Key, &cell)
+	run.See(0, w.Key, &held)
 	goesAhead := run.Decide()
 	run.Outcome.Timestamp = ts
 	switch kind, value := run.Change(0, new([]byte)); {
 	case !goesAhead, kind == seampb.Step_READ:
 	case kind == seampb.Step_DELETE:
-		cell = plan.Cell{}
+		held = cell.Cell{}
 	default:
-		cell.Write(kind, value, ts)
+		held.Write(kind, value, ts)
 	}
 	status, err := statusOfTransaction(steps.AppendRecord(nil, 0, &run.Outcome), nil)
 	check(t, err)
-	return plan.SpillResponse(w, p.Result(&run.Outcome, false)), status, cell
+	return plan.SpillResponse(w, p.Result(&run.Outcome, false)), status, held
 }
 
 // bothWays applies a write to a replica, and requires the same of it as a transaction.
 func (r *replica) bothWays(t *testing.T, w *seampb.Write) *seampb.Response {
 	t.Helper()
-	before := plan.CellOf(r.get(string(w.Key)))
+	before := cell.Of(r.get(string(w.Key)))
 	want := r.apply(w)
 	got, status, after := asTransaction(t, w, before, r.Closed)
 	if !got.EqualVT(want) {
 		t.Fatalf("%.600v\nis answered %.300v\nand as a transaction %.300v", w, want, got)
 	}
-	if left := plan.CellOf(r.get(string(w.Key))); !bytes.Equal(left.Value, after.Value) ||
+	if left := cell.Of(r.get(string(w.Key))); !bytes.Equal(left.Value, after.Value) ||
 		[...]int64{left.Modified, left.Created, left.Version} != [...]int64{after.Modified, after.Created, after.Version} {
 		t.Fatalf("%.600v\nleaves %.20v, and as a transaction %.20v", w, left, after)
 	}

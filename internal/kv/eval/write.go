@@ -2,7 +2,6 @@ package eval
 
 import (
 	"bytes"
-	"strconv"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -130,7 +129,7 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 		return a.put(key, present, o.value, 1, ts)
 	case seampb.Mutation_ADD:
 		var digits [20]byte
-		return a.put(key, present, strconv.AppendInt(digits[:0], o.total, 10), 1, ts)
+		return a.put(key, present, o.counter.Append(digits[:0]), 1, ts)
 	case seampb.Mutation_DELETE:
 		return a.delete(key, mvcc.LiveSize(key, present.Value), a.nonce, ts)
 	}

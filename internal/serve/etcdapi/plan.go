@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/txn/cell"
 )
 
 // maxOutcomes is the longest chain that a range accepts.
@@ -53,7 +54,8 @@ func conditionOf(c *pb.Compare) *seampb.Condition {
 	case pb.Compare_MOD:
 		condition.Target, condition.Number = seampb.Condition_MODIFIED, c.GetModRevision()
 	case pb.Compare_LEASE:
-		if holds(c, nil) { // no key has a lease
+		// No key has a lease, as an absent key has no version.
+		if condition.Target, condition.Number = seampb.Condition_VERSION, c.GetLease(); new(cell.Cell).Meets(condition) {
 			return nil
 		}
 		return never

@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/rpc"
+	"github.com/seamkv/seam/internal/txn/cell"
 )
 
 // maxTxnOps is etcd's default limit on the compares, or the operations of one
@@ -375,29 +376,6 @@ func (t *txn) respondPut(r *pb.PutRequest) (*pb.PutResponse, error) {
 
 // holds evaluates a compare on a key's state, which is nil if it is absent.
 func holds(c *pb.Compare, kv *mvccpb.KeyValue) bool {
-	var order int
-	switch c.Target {
-	case pb.Compare_VALUE:
-		if kv == nil {
-			return false
-		}
-		order = bytes.Compare(kv.Value, c.GetValue())
-	case pb.Compare_VERSION:
-		order = cmp.Compare(kv.GetVersion(), c.GetVersion())
-	case pb.Compare_CREATE:
-		order = cmp.Compare(kv.GetCreateRevision(), c.GetCreateRevision())
-	case pb.Compare_MOD:
-		order = cmp.Compare(kv.GetModRevision(), c.GetModRevision())
-	case pb.Compare_LEASE:
-		order = cmp.Compare(0, c.GetLease())
-	}
-	switch c.Result {
-	case pb.Compare_GREATER:
-		return order > 0
-	case pb.Compare_LESS:
-		return order < 0
-	case pb.Compare_NOT_EQUAL:
-		return order != 0
-	}
-	return order == 0
+	key := cell.Cell{Value: kv.GetValue(), Modified: kv.GetModRevision(), Created: kv.GetCreateRevision(), Version: kv.GetVersion()}
+	return key.Meets(cmp.Or(conditionOf(c), always))
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/txn/plan"
+	"github.com/seamkv/seam/internal/txn/cell"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
@@ -310,7 +310,7 @@ func (l *slot) writeAndWipe(kind seampb.Step_Kind, value []byte, place, wiped ui
 	put := l.cell
 	own, earlier := seampb.SplitPlace(place)
 	if earlier != 0 {
-		put = plan.Cell{}
+		put = cell.Cell{}
 	}
 	put.Write(kind, value, l.last)
 	fleeting := seampb.Changes{Versions: []*seampb.Item{{Value: put.Value, Created: put.Created, Version: put.Version}}, Places: []uint32{own}}
@@ -318,7 +318,7 @@ func (l *slot) writeAndWipe(kind seampb.Step_Kind, value []byte, place, wiped ui
 		fleeting.Versions, fleeting.Places = append(fleeting.Versions, new(seampb.Item)), append(fleeting.Places, wiped)
 	}
 	data, _ := fleeting.MarshalVT() // which cannot fail
-	l.cell, l.changes = plan.Cell{}, steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Value: data, Place: cmp.Or(earlier, wiped)})
+	l.cell, l.changes = cell.Cell{}, steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Value: data, Place: cmp.Or(earlier, wiped)})
 }
 
 // write changes the slot at its last timestamp.
@@ -329,7 +329,7 @@ func (l *slot) write(kind seampb.Step_Kind, value []byte, place uint32) {
 		if !l.cell.Live() {
 			place = own
 		} else if wipe != 0 {
-			l.cell = plan.Cell{}
+			l.cell = cell.Cell{}
 		}
 		l.cell.Write(kind, value, l.last)
 		l.unwritten++
@@ -337,7 +337,7 @@ func (l *slot) write(kind seampb.Step_Kind, value []byte, place uint32) {
 	case l.IsSpan() && len(l.changes) == 0:
 		l.changes = steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Extent: l.Extent, Place: place})
 	case l.cell.Live():
-		l.cell, l.changes = plan.Cell{}, steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Place: place})
+		l.cell, l.changes = cell.Cell{}, steps.AppendChange(l.changes, steps.Change{Kind: steps.Delete, Timestamp: l.last, Place: place})
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/txn/plan"
+	"github.com/seamkv/seam/internal/txn/cell"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
@@ -304,7 +304,7 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory) {
 		s.putOff(l)
 	default:
 		l.has, l.bytes, l.record, l.generated = l.asked, size, record{encoded: g.Record}, record{encoded: g.Generated}
-		l.cell = plan.Cell{Value: g.Value, Modified: g.Modified, Created: g.Created, Version: g.Version}
+		l.cell = cell.Cell{Value: g.Value, Modified: g.Modified, Created: g.Created, Version: g.Version}
 		s.heldBytes += size
 	}
 }

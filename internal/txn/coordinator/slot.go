@@ -5,7 +5,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/txn/plan"
+	"github.com/seamkv/seam/internal/txn/cell"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
@@ -52,7 +52,7 @@ type lock struct {
 	// has says what was read with it, and bytes what that takes.
 	has   steps.Flags
 	bytes int
-	cell  plan.Cell
+	cell  cell.Cell
 	// record and generated are those of request IDs that are spelled like the key.
 	record, generated record
 	dropped           steps.Periods

@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/txn/cell"
 	"github.com/seamkv/seam/internal/txn/plan"
 )
 
@@ -172,9 +173,9 @@ func (s *session) readOn(t *Transaction, r reading, from []byte) {
 func (t *Transaction) seePage(legs []int, items []*seampb.Item) {
 	t.sawAny = t.sawAny || len(items) > 0
 	for _, item := range items {
-		cell := plan.CellOf(item)
+		held := cell.Of(item)
 		for _, leg := range legs {
-			t.run.See(leg, item.Key, &cell)
+			t.run.See(leg, item.Key, &held)
 		}
 	}
 }

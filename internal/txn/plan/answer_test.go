@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/txn/cell"
 )
 
 // A value is kept once, however many steps read it, but the answer has it for each.
@@ -23,7 +24,7 @@ func TestStepsThatReadOneValueAgainCannotMakeAHugeAnswer(t *testing.T) {
 		}
 		var r Run
 		r.Begin(&p)
-		r.See(0, []byte("large"), &Cell{Value: make([]byte, keys.MaxValueSize), Version: 1})
+		r.See(0, []byte("large"), &cell.Cell{Value: make([]byte, keys.MaxValueSize), Version: 1})
 		goesAhead := r.Decide()
 		result := p.Result(&r.Outcome, false)
 		if tooLarge := result.Decline.GetReason() == seampb.Decline_READS_TOO_LARGE; goesAhead != c.fits || tooLarge == c.fits || result.SizeVT() > 2*seampb.MaxSeen {
@@ -46,7 +47,7 @@ func TestScansThatDoNotRunGatherNoItems(t *testing.T) {
 		var r Run
 		r.Begin(&p)
 		for i := range 100 {
-			r.See(0, []byte{'a', byte(i)}, &Cell{Version: 1})
+			r.See(0, []byte{'a', byte(i)}, &cell.Cell{Version: 1})
 		}
 		r.Decide()
 		if made := testing.AllocsPerRun(3, func() { p.Result(&r.Outcome, false) }); made > 100 {

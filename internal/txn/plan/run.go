@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/txn/cell"
 )
 
 // A transaction runs in three stages, which all see the state just before it. [Run.See] is shown each key, and tries
@@ -12,41 +13,6 @@ import (
 
 // maxReportedValue is the largest value that comes with a result, unless that must be whole.
 const maxReportedValue = 4 << 10
-
-// A Cell is what a key holds. The zero Cell is an absent key.
-type Cell struct {
-	Value                      []byte
-	Modified, Created, Version int64
-}
-
-// CellOf returns an item, or nil, as a cell.
-func CellOf(item *seampb.Item) Cell {
-	return Cell{Value: item.GetValue(), Modified: item.GetModified(), Created: item.GetCreated(), Version: item.GetVersion()}
-}
-
-// Live reports whether the key has a value.
-func (c *Cell) Live() bool { return c.Version > 0 }
-
-func (c *Cell) counter() (counter int64, ok bool) {
-	if !c.Live() {
-		return 0, true
-	}
-	counter, err := strconv.ParseInt(string(c.Value), 10, 64)
-	if err != nil {
-		return 0, false
-	}
-	return counter, true
-}
-
-// Write gives the cell its next version. A touch keeps the value.
-func (c *Cell) Write(kind seampb.Step_Kind, value []byte, timestamp int64) {
-	if !c.Live() {
-		c.Created = timestamp
-	}
-	if c.Modified, c.Version = timestamp, c.Version+1; kind != seampb.Step_TOUCH {
-		c.Value = value
-	}
-}
 
 // A Run is one try at running a plan. It must not be copied.
 type Run struct {
@@ -59,11 +25,11 @@ type Run struct {
 }
 
 type legRun struct {
-	// total is the counter, after the adds so far.
-	total int64
+	// counter has the adds so far.
+	counter cell.Counter
 	// version is the key's before the transaction.
-	version          int64
-	live, notCounter bool
+	version int64
+	live    bool
 	// weight is that of its sightings, and told is set once a step that runs has returned them whole.
 	weight int
 	told   bool
@@ -109,15 +75,14 @@ func (r *Run) Wants(leg int) bool {
 }
 
 // See takes what a leg's key holds, or one of the keys in its span.
-func (r *Run) See(leg int, key []byte, c *Cell) {
+func (r *Run) See(leg int, key []byte, c *cell.Cell) {
 	l, found := &r.plan.Legs[leg], &r.legs[leg]
 	if l.IsSpan() && !c.Live() {
 		return
 	}
 	r.try(l.checks, c)
 	if found.live, found.version = c.Live(), c.Version; l.adds {
-		counter, ok := c.counter()
-		found.total, found.notCounter = counter, !ok
+		found.counter = c.Counter()
 	}
 	if l.touches {
 		r.count(0, len(c.Value))
@@ -130,7 +95,7 @@ func (r *Run) See(leg int, key []byte, c *Cell) {
 	case l.IsSpan():
 		seen.Item.Key, seen.Item.Value = key, c.Value
 	case l.report == reportValue && len(c.Value) > maxReportedValue:
-		seen.ValueOmitted, seen.Counter = true, found.total
+		seen.ValueOmitted, seen.Counter = true, found.counter.Total
 	case l.report != reportMetadata:
 		seen.Item.Value = c.Value
 	}
@@ -167,9 +132,9 @@ func (r *Run) retold(s step) (weight int) {
 // Seen is about what the outcome takes.
 func (r *Run) Seen() int { return r.seen + r.touched }
 
-func (r *Run) try(checks []check, c *Cell) {
+func (r *Run) try(checks []check, c *cell.Cell) {
 	for _, k := range checks {
-		if !k.Holds(c.Value, c.Version, c.Created, c.Modified) {
+		if !c.Meets(k.Condition) {
 			r.Outcome.Fail(&seampb.CheckID{Block: k.block, Index: k.index})
 		}
 	}
@@ -178,10 +143,10 @@ func (r *Run) try(checks []check, c *Cell) {
 // Decide follows once every leg has been seen. It reports whether the transaction goes ahead, or is declined.
 func (r *Run) Decide() bool {
 	p, o := r.plan, &r.Outcome
-	r.try(p.empty, new(Cell))
+	r.try(p.empty, new(cell.Cell))
 	for i := range p.Legs {
 		if l := &p.Legs[i]; l.IsSpan() && !r.legs[i].live { // it counts as one absent key
-			r.try(l.checks, new(Cell))
+			r.try(l.checks, new(cell.Cell))
 		}
 	}
 	again := 0
@@ -216,17 +181,8 @@ func (r *Run) take(s step) (_ seampb.Decline_Reason, counter int64) {
 	} else if s.Kind != seampb.Step_ADD {
 		return seampb.Decline_UNSPECIFIED, 0
 	}
-	total, belowFloor, overflows := seampb.Add(l.total, s.Delta, s.Floor)
-	switch {
-	case l.notCounter:
-		return seampb.Decline_NOT_A_COUNTER, 0
-	case belowFloor:
-		return seampb.Decline_BELOW_FLOOR, l.total
-	case overflows:
-		return seampb.Decline_OVERFLOW, l.total
-	}
-	l.total = total
-	return seampb.Decline_UNSPECIFIED, 0
+	reason := l.counter.Add(s.Delta, s.Floor)
+	return reason, l.counter.Total
 }
 
 // OnlyAdds reports whether the transaction adds to a leg, and has no other use for it, nor any result.
@@ -241,7 +197,7 @@ func (r *Run) Change(leg int, room *[]byte) (_ seampb.Step_Kind, value []byte) {
 	s, from := r.legs[leg].effect, len(*room)
 	switch {
 	case s.GetKind() == seampb.Step_ADD:
-		*room = strconv.AppendInt(*room, r.legs[leg].total, 10)
+		*room = r.legs[leg].counter.Append(*room)
 	case s.GetKind() != seampb.Step_PUT:
 		return s.GetKind(), nil
 	case len(s.Placeholders) == 0:
@@ -276,9 +232,9 @@ func (r *Run) fill(h *seampb.Placeholder) int64 {
 	if h.Kind == seampb.Placeholder_COMMIT_TIME {
 		return r.Outcome.Timestamp
 	}
-	counter := &r.legs[r.plan.legOf(h.Key, nil)]
+	leg := &r.legs[r.plan.legOf(h.Key, nil)]
 	if h.Kind == seampb.Placeholder_BALANCE {
-		return counter.total
+		return leg.counter.Total
 	}
-	return counter.version + 1
+	return leg.version + 1
 }

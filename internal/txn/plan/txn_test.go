@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/txn/cell"
 )
 
 func parse(t *testing.T, text string) *seampb.Txn {
@@ -86,7 +87,7 @@ func TestFingerprintsNeverChange(t *testing.T) {
 
 // Each runs at timestamp 99, where a is 10 in its third version, big is a megabyte, and no other key exists.
 func TestRun(t *testing.T) {
-	cells := map[string]*Cell{"a": {Value: []byte("10"), Version: 3}, "big": {Value: make([]byte, 1<<20+1), Version: 1}, "big2": {Value: make([]byte, 1<<20), Version: 1}}
+	cells := map[string]*cell.Cell{"a": {Value: []byte("10"), Version: 3}, "big": {Value: make([]byte, 1<<20+1), Version: 1}, "big2": {Value: make([]byte, 1<<20), Version: 1}}
 	for text, want := range map[string]string{
 		`then {kind: ADD key: "a" delta: -4 floor: 0} then {kind: ADD key: "a" delta: -6 floor: 0 want_value: true}`:                 "a=0 total 0",
 		`then {kind: ADD key: "a" delta: -4 floor: 0} then {kind: ADD key: "a" delta: -7 floor: 0}`:                                  "BELOW_FLOOR at 1 with 6",
@@ -106,7 +107,7 @@ func TestRun(t *testing.T) {
 		r.Begin(&p)
 		for i, l := range p.Legs {
 			if cells[string(l.Key)] == nil {
-				r.See(i, l.Key, new(Cell))
+				r.See(i, l.Key, new(cell.Cell))
 			} else {
 				r.See(i, l.Key, cells[string(l.Key)])
 			}
