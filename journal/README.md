@@ -28,6 +28,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [current-reads](decisions/current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [witnessed-reads](decisions/witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](decisions/scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
+| [small-reads](decisions/small-reads.md) | How is a current read of a few keys made without fencing their ranges? |
 | [batched-transactions](decisions/batched-transactions.md) | How does one node run all the transfers, and what did that gain? |
 | [coordinator-speed](decisions/coordinator-speed.md) | Where does a round of transfers spend its time, and what shortened it? |
 | [overlapping-rounds](decisions/overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
