@@ -41,7 +41,8 @@ A scan of two idle ranges takes seven requests where it took six, and `TestScans
 
 ## How it is checked
 
-`optimistic_test.go` runs the real code against a model of three ranges, through all 286,824 orders of its reads and three writes. Four mutants each take out one step.
+`optimistic_test.go` runs the real code against a model of three ranges, through every order of its reads and three writes. Four mutants each take out one step.
+The floor of the second read survived until the model had deletions, since without those the busiest piece is already late enough.
 Half of the simulator's scans go this way, and are judged as before.
 
 The simulator's first run failed 8 seeds of 200, and the oracle was wrong. It took the validating read for a current one, whose timestamp must follow every acknowledged write.

@@ -63,9 +63,11 @@ func (m *model) Ask(reads ...*seampb.Read) ([]*seampb.Response, error) {
 		k := read.Key[0]
 		m.closed[k] = max(m.closed[k], read.NotBefore, read.Timestamp)
 		newest := m.stateAt(1 << 62)[k]
-		responses[slices.Index(reads, read)] = &seampb.Response{
-			Timestamp: m.closed[k], Whole: true, Items: []*seampb.Item{{Modified: newest}}, Changed: read.IfUnchanged && newest > read.Timestamp,
+		resp := &seampb.Response{Timestamp: m.closed[k], Whole: true, Changed: read.IfUnchanged && newest > read.Timestamp}
+		if k < 2 { // the last key's versions are deletions, which no listing shows
+			resp.Items = []*seampb.Item{{Modified: newest}}
 		}
+		responses[slices.Index(reads, read)] = resp
 	}
 	return responses, nil
 }
@@ -94,9 +96,10 @@ func everyRun(run func(choose func(n int) int)) {
 func TestOptimisticReadShowsAStateThatTheKeysPassedThrough(t *testing.T) {
 	outcomes := map[string]int{}
 	everyRun(func(choose func(int) int) {
-		// The first key was written last. The other ranges may be behind it, or have been raised past it.
-		m := &model{choose: choose, writes: 3, versions: [3][]int64{{20}, {2}, {1}}, closed: [3]int64{20, 10 + 20*int64(choose(2)), 5 + 30*int64(choose(2))}}
-		m.states = [][3]int64{m.stateAt(20)}
+		// The first key seems the busiest. The other ranges may be behind it, or ahead.
+		deleted := 5 + 30*int64(choose(2))
+		m := &model{choose: choose, writes: 3, versions: [3][]int64{{20}, {2}, {deleted}}, closed: [3]int64{20, 10 + 20*int64(choose(2)), deleted}}
+		m.states = [][3]int64{m.stateAt(deleted + 20)}
 		timestamp, ok, err := optimistic(m, false, modelKeys)
 		during, othersStill := slices.Clone(m.states), len(m.versions[1])+len(m.versions[2]) == 2
 		m.write()
