@@ -103,6 +103,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [client-cost](decisions/client-cost.md) | What do the Go client and the driver spend on a request, and how was the whole job measured? |
 | [failover](decisions/failover.md) | Why did a few ranges take a second to elect a leader after a kill? |
 | [transaction-api](decisions/transaction-api.md) | What does a transaction look like in Go, and how does etcd's `Txn` become one? |
+| [ids-over-http](decisions/ids-over-http.md) | Why does every write over HTTP need a request ID, and what does a kept connection gain? |
 | [questions-and-positions](decisions/questions-and-positions.md) | Why must a question about a request ID name its kind, and a feed's position its cluster? |
 | [etcd-watch](decisions/etcd-watch.md) | How do thousands of etcd watches share feeds, and what does `Compact` do? |
 | [etcd-api](decisions/etcd-api.md) | How is etcd's API served, and why by a gRPC server of our own? |

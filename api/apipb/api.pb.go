@@ -1121,7 +1121,7 @@ type PutRequest struct {
 	// The write is declined unless all of these hold.
 	Conditions     []*Comparison `protobuf:"bytes,5,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	ReturnPrevious bool          `protobuf:"varint,6,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
-	// Names the write among those to its key. A repeat changes nothing, and gets the first answer.
+	// Names the write among those to its key. A repeat changes nothing, and gets the first answer. Required over HTTP.
 	RequestId *string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
 	// Unix nanoseconds from before the ID's first use. A repeat that comes after the ID was forgotten then does not apply, and gets REQUEST_ID_FORGOTTEN.
 	RequestDate   int64 `protobuf:"varint,8,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
@@ -1651,7 +1651,7 @@ type Transaction struct {
 	Operations []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	// What happens if not. If there is nothing here, the transaction is declined.
 	Otherwise []*Operation `protobuf:"bytes,3,rep,name=otherwise,proto3" json:"otherwise,omitempty"`
-	// Names the transaction in the whole cluster. A repeat changes nothing, and gets the first answer.
+	// Names the transaction in the whole cluster. A repeat changes nothing, and gets the first answer. Required over HTTP, unless it only reads.
 	RequestId *string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
 	// Unix nanoseconds from before the ID's first use. A repeat that comes after the ID was forgotten then does not apply, and gets REQUEST_ID_FORGOTTEN.
 	RequestDate   int64 `protobuf:"varint,5,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`

@@ -52,6 +52,8 @@ func newTransfers() *cobra.Command {
 			return invalid(errors.New("there must be a client, a range of accounts, and from 1 to 10,000 of the journal"))
 		case !slices.Contains(transferAPIs, api):
 			return invalid(fmt.Errorf("--api is native, grpc or http, not %q", api))
+		case api == "http" && bank.IDs == transfers.NoIDs:
+			return invalid(errors.New("--api http needs request IDs"))
 		case batch < 1 || batch > 1000 || batch > 1 && api == "native":
 			return invalid(errors.New("--batch is from 1 to 1,000, and is for --api grpc or http"))
 		case cfg.Seed == 0:

@@ -49,7 +49,7 @@ func (n *Node) serveHTTP() error {
 	all.Handle("/", n.ration(mux))
 
 	n.http = &http.Server{
-		Handler: keepAliveIfSafe(screen(all)), ConnContext: seats.open, ConnState: seats.close,
+		Handler: screen(all), ConnContext: seats.open, ConnState: seats.close,
 		ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
 		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 	}

@@ -1,6 +1,7 @@
 package publicapi_test
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -54,8 +55,19 @@ func (c *caller) use(config *tls.Config) {
 	c.t.Cleanup(c.web.CloseIdleConnections)
 }
 
-// call sends "PATH" as a GET, and "PATH BODY" as curl -d does. Headers come in pairs.
+var singleWrite = regexp.MustCompile(`^(put|delete|add|transfer|commit)\S* \{`)
+
+// call is send, but gives a write a new request ID if it has none. Every certificate of these tests may use that.
 func (c *caller) call(request string, headers ...string) (int, string) {
+	c.t.Helper()
+	if !strings.Contains(request, `"request_id"`) && !strings.Contains(request, `"requestId"`) {
+		request = singleWrite.ReplaceAllString(request, `$0"request_id":"s/`+rand.Text()+`",`)
+	}
+	return c.send(request, headers...)
+}
+
+// send sends "PATH" as a GET, and "PATH BODY" as curl -d does. Headers come in pairs.
+func (c *caller) send(request string, headers ...string) (int, string) {
 	c.t.Helper()
 	path, body, post := strings.Cut(request, " ")
 	req, err := http.NewRequest(map[bool]string{false: "GET", true: "POST"}[post], c.base+"/v1/"+path, strings.NewReader(body))
@@ -123,7 +135,7 @@ func TestCallsOverHTTP(t *testing.T) {
 		`422 "index":1`,
 		`commit {"conditions":[{"key":"a","is":{"version":9}}],"operations":[{"delete":{"key":"a"}}],"otherwise":[{"scan":{"prefix":"j/"}}]}`,
 		`200 "succeeded":false,"replayed":false,"results":[{"items":[{"key":"j/1","value":"x"`,
-		`batch-commit {"transactions":[{"operations":[{"put":{"key":"c","value":""}},{"add":{"key":"j/1","amount":1}}]},{"operations":[{"delete":{"key":"big"}}]},{}]}`,
+		`batch-commit {"transactions":[{"request_id":"1","operations":[{"put":{"key":"c","value":""}},{"add":{"key":"j/1","amount":1}}]},{"request_id":"2","operations":[{"delete":{"key":"big"}}]},{}]}`,
 		`200 "index":1,"replayed":false}},{"committed":{"timestamp":T,"succeeded":true,"replayed":false,"results":[{"items":[]}]}},{"error":{"reason":"INVALID"`,
 		`commit {"operations":[{"add":{"key":"c","amount":-1,"min":0}}],"request_id":"no"}`, `422 "replayed":false`,
 		`commit {"operations":[{"add":{"key":"c","amount":-1,"min":0}}],"request_id":"no"}`, `422 "replayed":true`,
@@ -174,14 +186,14 @@ func TestMistakesAreRefusedAndChangeNothing(t *testing.T) {
 		`put {"key":"a","value":"`+strings.Repeat("x", client.MaxValueSize+1)+`"}`, `400 the limit is`,
 		`commit {"operations":[{"delete_span":{"start":"a"}}]}`, `400 both a start and an end`,
 		`commit {"conditions":[{"key":"a"}],"operations":[{"put":{"key":"a","value":""}}]}`, `400 a condition needs`,
-		`batch-commit {"transactions":[`+strings.Repeat(`{"operations":[{"add":{"key":"a","amount":1}}]},`, 1000)+`{}]}`, `400 the limit is 1000`,
+		`batch-commit {"transactions":[`+strings.Repeat(`{"request_id":"x","operations":[{"add":{"key":"a","amount":1}}]},`, 1000)+`{}]}`, `400 the limit is 1000`,
 		`batch-commit {"transactions":[`+strings.Repeat(`{},`, 100_000)+`{}]}`, `400 parts`,
 	)
 	if code, body := c.call(pay+`}`, "Sec-Fetch-Site", "cross-site"); code != http.StatusForbidden {
 		t.Errorf("another site's page is answered %d %s", code, body)
 	}
 	for _, header := range [][]string{{"Idempotency-Key", "rent"}, {"Idempotency-Key", ""}, {"X-Idempotency-Key", "rent"}} {
-		if code, body := c.call(pay+`}`, header...); code != http.StatusBadRequest || !strings.Contains(body, "request_id") {
+		if code, body := c.send(pay+`}`, header...); code != http.StatusBadRequest || !strings.Contains(body, "request_id") {
 			t.Errorf("a payment with the header %q is answered %d %s", header, code, body)
 		}
 	}
@@ -193,16 +205,23 @@ func TestLimitsAreCheckedBeforeTheChange(t *testing.T) {
 	for i := range 9 {
 		c.play(fmt.Sprintf(`put {"key":"q/%d","value":"%s"}`, i, strings.Repeat("x", 1<<20)), `200 timestamp`)
 	}
+	api, all := apipb.NewSeamClient(c.Conn(0)), &apipb.Span{Prefix: "q/"}
+	unnamed := &apipb.Transaction{Operations: []*apipb.Operation{{Kind: &apipb.Operation_Scan{Scan: all}}, {Kind: &apipb.Operation_DeleteSpan{DeleteSpan: all}}}}
+	if _, err := api.Commit(t.Context(), unnamed); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "reads too much") {
+		t.Errorf("without a request ID, a transaction that reads too much gives %v", err)
+	}
 	c.play(
-		`commit {"operations":[{"scan":{"prefix":"q/"}},{"delete_span":{"prefix":"q/"}}]}`, `400 reads too much`,
 		`commit {"request_id":"all","operations":[{"add":{"key":"n","amount":1}},{"scan":{"prefix":"q/"}}]}`, `422 "reason":"READS_TOO_LARGE"`,
 		`commit {"request_id":"all","operations":[{"add":{"key":"n","amount":1}},{"scan":{"prefix":"q/"}}]}`, `422 "index":1,"replayed":true`,
 		`scan?prefix=q/&reverse=true&limit=1&keys_only=true`, `200 "items":[{"key":"q/8"`,
 		`batch-get {"keys":["q/0","q/1","q/2","q/3","q/4","q/5","q/6","q/7","q/8"]}`, `400 ask for fewer keys`,
 	)
 	// A batch runs only as many transactions as it can answer.
-	take := `{"operations":[{"get":{"key":"q/0"}},{"add":{"key":"taken","amount":1}}]}`
-	_, body := c.call(`batch-commit {"transactions":[` + strings.Repeat(take+",", 11) + take + `]}`)
+	var takes []string
+	for i := range 12 {
+		takes = append(takes, fmt.Sprintf(`{"request_id":"take/%d","operations":[{"get":{"key":"q/0"}},{"add":{"key":"taken","amount":1}}]}`, i))
+	}
+	_, body := c.call(`batch-commit {"transactions":[` + strings.Join(takes, ",") + `]}`)
 	answered := strings.Count(body, `"committed"`)
 	if answered > 8 || answered+strings.Count(body, "OVERLOADED") != 12 {
 		t.Errorf("%d transactions of 12 were answered, in %d bytes", answered, len(body))
@@ -210,7 +229,7 @@ func TestLimitsAreCheckedBeforeTheChange(t *testing.T) {
 	c.play(`get?key=taken`, fmt.Sprintf(`200 "value":"%d"`, answered))
 
 	// Every page fits gRPC's default limit, and shows the state at the first.
-	api, req, seen := apipb.NewSeamClient(c.Conn(0)), &apipb.ScanRequest{Prefix: "q/"}, ""
+	req, seen := &apipb.ScanRequest{Prefix: "q/"}, ""
 	for more := true; more; more = req.PageToken != "" {
 		page, err := api.Scan(t.Context(), req)
 		if must(t, err); page.SizeVT() > 4<<20 {
@@ -345,7 +364,8 @@ func TestStatementsOverHTTP(t *testing.T) {
 }
 
 func TestAddAndTransferAreDeclinedAlike(t *testing.T) {
-	start(t, testcluster.Config{Nodes: 1}).play(
+	c := start(t, testcluster.Config{Nodes: 1})
+	c.play(
 		`put {"key":"text","value":"x"}`, `200 timestamp`,
 		`add {"key":"full","amount":"9223372036854775807"}`, `200 timestamp`,
 		`add {"key":"text","amount":"1","request_id":"a"}`, `422 NOT_A_COUNTER`,
@@ -359,4 +379,14 @@ func TestAddAndTransferAreDeclinedAlike(t *testing.T) {
 		`transfer {"from":"a","to":"b","amount":"1","request_id":"paid"}`, `200 timestamp`,
 		`request-status?request_id=paid&key=a`, `400 a transaction has`,
 	)
+	// Only gRPC takes writes with no request ID.
+	api, one := apipb.NewSeamClient(c.Conn(0)), new(int64(1))
+	for want, err := range map[apipb.Error_Reason]error{
+		apipb.Error_NOT_A_COUNTER: errorOf(api.Transfer(t.Context(), &apipb.TransferRequest{From: "a", To: "text", Amount: one})),
+		apipb.Error_OVERFLOW:      errorOf(api.Add(t.Context(), &apipb.AddRequest{Key: "full", Amount: one})),
+	} {
+		if details := status.Convert(err).Details(); len(details) != 1 || details[0].(*apipb.Error).Reason != want {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
 }

@@ -2,10 +2,12 @@ package publicapi_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,13 +16,51 @@ import (
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func errorOf[T any](_ T, err error) error { return err }
 
-// BenchmarkInterfaces times one call at a time on one node, through each interface.
+func fetch(web *http.Client, method, url string, body io.Reader) error {
+	req, _ := http.NewRequest(method, url, body)
+	resp, err := web.Do(req)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return fmt.Errorf("%v, %v", resp, err)
+	}
+	defer resp.Body.Close()
+	return errorOf(io.Copy(io.Discard, resp.Body))
+}
+
+// BenchmarkConnections times payments over TLS on one node, on connections that are kept and on a new one for each.
+func BenchmarkConnections(b *testing.B) {
+	cluster := testcluster.Start(b, testcluster.Config{Nodes: 1, Secure: true})
+	url := "https://" + cluster.Node(0).HTTPAddr() + "/v1/transfer"
+	for _, callers := range []int{1, 64} {
+		for _, kind := range []string{"kept", "closed"} {
+			web := &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.TLS(certs.Client), MaxIdleConnsPerHost: callers, DisableKeepAlives: kind == "closed"}}
+			b.Run(fmt.Sprintf("%s-%d", kind, callers), func(b *testing.B) {
+				var wg sync.WaitGroup
+				for caller := range callers {
+					wg.Go(func() {
+						for i := caller; i < b.N && !b.Failed(); i += callers {
+							payment := fmt.Sprintf(`{"from":"a%d","to":"b%[1]d","amount":1,"request_id":%q}`, i%1000, rand.Text())
+							if err := fetch(web, http.MethodPost, url, strings.NewReader(payment)); err != nil {
+								b.Error(err)
+							}
+						}
+					})
+				}
+				wg.Wait()
+				b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "payments/s")
+			})
+			web.CloseIdleConnections()
+		}
+	}
+}
+
+// BenchmarkInterfaces times one call at a time on one node, through each interface. Only the puts over HTTP have request IDs.
 func BenchmarkInterfaces(b *testing.B) {
 	cluster := testcluster.Start(b, testcluster.Config{Nodes: 1, Prepare: func(_ int, cfg *node.Config) { cfg.HTTP = "127.0.0.1:0" }})
 	ctx, api := b.Context(), apipb.NewSeamClient(cluster.Conn(0))
@@ -33,13 +73,11 @@ func BenchmarkInterfaces(b *testing.B) {
 			body, _ = protojson.Marshal(req)
 		}
 		return func() error {
-			req, _ := http.NewRequest(method, "http://"+cluster.Node(0).HTTPAddr()+"/v1/"+path, bytes.NewReader(body))
-			resp, err := http.DefaultClient.Do(req)
-			if err != nil || resp.StatusCode != http.StatusOK {
-				return fmt.Errorf("%v, %v", resp, err)
+			var content io.Reader = bytes.NewReader(body)
+			if path == "put" {
+				content = io.MultiReader(strings.NewReader(`{"request_id":"`+rand.Text()+`",`), bytes.NewReader(body[1:]))
 			}
-			defer resp.Body.Close()
-			return errorOf(io.Copy(io.Discard, resp.Body))
+			return fetch(http.DefaultClient, method, "http://"+cluster.Node(0).HTTPAddr()+"/v1/"+path, content)
 		}
 	}
 	compare := func(name string, calls ...func() error) {

@@ -3,6 +3,7 @@ package publicapi
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/seamkv/seam/api/apipb"
@@ -19,7 +20,7 @@ func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apip
 	} else if r.From == r.To {
 		p.refuse(`"from" and "to" are the same key`)
 	}
-	if p.err != nil {
+	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
 	}
 	got, err := s.c.Commit(ctx, client.NewTxn().Transfer(from, to, amount, floorOf(r.Min), onlyIf(r.MustExist, client.MustExist())), id)
@@ -111,8 +112,13 @@ func parseTransaction(ctx context.Context, r *apipb.Transaction) *transaction {
 	for _, op := range r.Otherwise {
 		t.add(op)
 	}
+	if slices.ContainsFunc(r.Operations, changes) || slices.ContainsFunc(r.Otherwise, changes) {
+		t.demandID(r.RequestId)
+	}
 	return t
 }
+
+func changes(op *apipb.Operation) bool { return op.GetGet() == nil && op.GetScan() == nil }
 
 func (t *transaction) add(operation *apipb.Operation) {
 	switch op := operation.Kind.(type) {

@@ -92,14 +92,6 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := checkQuery(r.URL); err != nil {
 		return err
 	}
-	for _, name := range [...]string{"Idempotency-Key", "X-Idempotency-Key"} { // whose sender takes a repeat to be safe, as does Go's net/http, even if it is empty
-		if _, given := r.Header[name]; given && r.Method != http.MethodGet {
-			return invalid(`the header %s has no effect: leave it out, and give its value as "request_id"`, name)
-		}
-	}
-	if agent := r.UserAgent(); strings.Contains(" "+agent, " Java/") || strings.HasPrefix(agent, "Wget/") {
-		ctx = context.WithValue(ctx, repeatsKey{}, true)
-	}
 	r = r.WithContext(context.WithValue(ctx, bodyKey{}, held))
 	if err := loadBody(r, held); err != nil {
 		return countShed(ctx, err)

@@ -15,19 +15,17 @@ import (
 // A parser reads the fields of a request, and keeps the first mistake. Every key passes through it, and is
 // checked against the caller's certificate, since the node's own client may do anything.
 type parser struct {
-	grant   *certs.Grant
-	writes  bool
-	repeats bool
-	err     error
+	grant  *certs.Grant
+	writes bool
+	// overHTTP means that the caller's library or a proxy may send the request again unasked.
+	overHTTP bool
+	err      error
 }
-
-// repeatsKey is in the context of a caller whose library sends a POST again if its answer is lost, even on a new connection.
-type repeatsKey struct{}
 
 func forReading(ctx context.Context) *parser { return &parser{grant: certs.GrantIn(ctx)} }
 
 func forWriting(ctx context.Context) *parser {
-	p := &parser{grant: certs.GrantIn(ctx), writes: true, repeats: ctx.Value(repeatsKey{}) != nil}
+	p := &parser{grant: certs.GrantIn(ctx), writes: true, overHTTP: ctx.Value(bodyKey{}) != nil}
 	if err := p.grant.AwaitJudgment(ctx); err != nil {
 		p.err = fail(apipb.Error_UNAVAILABLE, "%v", err)
 	}
@@ -103,17 +101,22 @@ func (p *parser) requestID(id *string, date int64) client.WriteOption {
 		p.refuse("request_date: %v", err)
 	case date > 0 && id == nil:
 		p.refuse("request_date needs a request_id")
-	case id == nil && p.repeats:
-		p.refuse("give this write a request_id: Java's HttpURLConnection and wget send it again if the answer is lost, and it would apply twice")
 	case id == nil:
 	case *id == "": // as from a variable that was never set, and the caller will go on to retry
-		p.refuse("request_id is empty: give one, or leave the field out")
+		p.refuse("request_id is empty")
 	case date > 0:
 		return client.DatedRequestID(*id, date)
 	default:
 		return client.RequestID(*id)
 	}
 	return client.WriteOption{}
+}
+
+// demandID refuses a write over HTTP that has no ID. libcurl, Java, wget and proxies repeat a POST whose answer was lost, and only an ID tells that from a second payment.
+func (p *parser) demandID(id *string) {
+	if id == nil && p.overHTTP {
+		p.refuse(`a write over HTTP needs a "request_id", so that it applies once even if a library or a proxy sends it again`)
+	}
 }
 
 // transactionID is requestID for an ID that is kept at the key of the same spelling.

@@ -86,7 +86,7 @@ func TestAnswerOverHTTPOutlastsTheServersWriteTimeout(t *testing.T) {
 	server.Config.WriteTimeout = time.Nanosecond
 	server.Start()
 	defer server.Close()
-	resp, err := server.Client().Post(server.URL+"/v1/add", "application/json", strings.NewReader(`{"key":"a","amount":1}`))
+	resp, err := server.Client().Post(server.URL+"/v1/add", "application/json", strings.NewReader(`{"key":"a","amount":1,"request_id":"x"}`))
 	if must(t, err); resp.Body.Close() != nil || resp.StatusCode != http.StatusOK {
 		t.Errorf("got %v", resp.Status)
 	}

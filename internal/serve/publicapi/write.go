@@ -11,7 +11,7 @@ func (s *service) Put(ctx context.Context, r *apipb.PutRequest) (*apipb.WriteRes
 	p := forWriting(ctx)
 	op := client.OpPut(p.key("key", r.Key, r.KeyBytes), p.value(r.Value, r.ValueBytes),
 		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), onlyIf(r.ReturnPrevious, client.WithPrevious()))
-	if p.err != nil {
+	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
 	}
 	return s.write(ctx, op, r.ReturnPrevious)
@@ -21,7 +21,7 @@ func (s *service) Delete(ctx context.Context, r *apipb.DeleteRequest) (*apipb.Wr
 	p := forWriting(ctx)
 	op := client.OpDelete(p.key("key", r.Key, r.KeyBytes),
 		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), onlyIf(r.ReturnPrevious, client.WithPrevious()))
-	if p.err != nil {
+	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
 	}
 	return s.write(ctx, op, r.ReturnPrevious)
@@ -50,7 +50,7 @@ func (s *service) write(ctx context.Context, op client.Op, previous bool) (*apip
 func (s *service) Add(ctx context.Context, r *apipb.AddRequest) (*apipb.AddResponse, error) {
 	p := forWriting(ctx)
 	key, amount, id := p.key("key", r.Key, r.KeyBytes), p.amount(r.Amount), p.requestID(r.RequestId, r.RequestDate)
-	if p.err != nil {
+	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
 	}
 	got, err := s.c.Add(ctx, key, amount, floorOf(r.Min), id)

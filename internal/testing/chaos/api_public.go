@@ -3,6 +3,7 @@ package chaos
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -79,6 +80,8 @@ func (p *publicAPI) send(ctx context.Context, op *checker.Op) error {
 	var id *string
 	if op.RequestID != "" {
 		id = &op.RequestID
+	} else if p.via == "http" { // which takes no write without an ID; nobody repeats this one
+		id = new("once/" + rand.Text())
 	}
 	refusal, err := send(ctx, op, id)
 	if refusal == nil || err != nil {

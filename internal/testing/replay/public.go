@@ -3,6 +3,7 @@ package replay
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -80,7 +81,7 @@ var routes = map[string]string{
 
 func (h overHTTP) Invoke(ctx context.Context, method string, args, reply any, _ ...grpc.CallOption) error {
 	verb, target, _ := strings.Cut(routes[path.Base(method)], " ")
-	body, err := protojson.Marshal(args.(proto.Message))
+	body, err := protojson.Marshal(named(args.(proto.Message)))
 	if err != nil {
 		return err
 	}
@@ -109,6 +110,24 @@ func (h overHTTP) Invoke(ctx context.Context, method string, args, reply any, _ 
 		return publicError{detail}
 	}
 	return fmt.Errorf("%s: %.200s", resp.Status, body)
+}
+
+// named gives each write that has no request ID one that nobody repeats, since HTTP takes no write without.
+func named(request proto.Message) proto.Message {
+	request = proto.Clone(request)
+	writes := []proto.Message{request}
+	if batch, ok := request.(*apipb.BatchCommitRequest); ok {
+		for _, t := range batch.Transactions {
+			writes = append(writes, t)
+		}
+	}
+	for _, write := range writes {
+		m := write.ProtoReflect()
+		if id := m.Descriptor().Fields().ByName("request_id"); id != nil && !m.Has(id) {
+			m.Set(id, protoreflect.ValueOfString("once/"+rand.Text()))
+		}
+	}
+	return request
 }
 
 func queryOf(m proto.Message) string {
