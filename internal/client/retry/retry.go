@@ -64,9 +64,9 @@ func (s *State) Unanswered(request *seampb.Request) {
 // Failed takes the failure of an attempt.
 func (s *State) Failed(request *seampb.Request, e *seampb.Error) Verdict {
 	// Another call may have applied it. The first refusal of its birth may only be for a slow clock.
-	forgotten := e.Code == seampb.Error_FORGOTTEN || e.GoodBirth != 0 && len(request.Write.GetRequestId()) > 0 && s.goodBirth != 0
+	forgotten := e.GoodBirth != 0 && len(request.Write.GetRequestId()) > 0 && s.goodBirth != 0
 	s.goodBirth = max(s.goodBirth, e.GoodBirth)
-	if forgotten || e.Code == seampb.Error_UNKNOWN_OUTCOME {
+	if forgotten || e.Class() == seampb.Doubtful {
 		s.Unanswered(request)
 	}
 	switch e.Code {

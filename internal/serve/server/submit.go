@@ -122,7 +122,7 @@ func (t *ticket) settle(responses ...*seampb.Response) {
 		if !t.writes {
 			t.s.large.note(resp, now)
 		}
-		if e := resp.Error; e != nil && (e.Code == seampb.Error_UNAVAILABLE || e.Code == seampb.Error_UNKNOWN_OUTCOME || e.Code == seampb.Error_OVERLOADED) {
+		if e := resp.Error; e != nil && (e.Class() == seampb.Transient || e.Code == seampb.Error_UNKNOWN_OUTCOME) {
 			if t.s.metrics.Failed.Add(1); e.Code == seampb.Error_OVERLOADED {
 				t.s.noteOverload()
 			}

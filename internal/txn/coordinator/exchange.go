@@ -247,13 +247,9 @@ func (s *session) refused(f *flight, e *seampb.Error) {
 	for _, l := range f.slots {
 		s.putOff(l)
 	}
-	if isFinal(e) {
+	if e.Final() {
 		s.turnAway(f, e)
 	}
-}
-
-func isFinal(e *seampb.Error) bool {
-	return e.Code == seampb.Error_CLOSED || e.Code == seampb.Error_REFUSED || e.Code == seampb.Error_INVALID_ARGUMENT
 }
 
 // applied takes the word that a slot's part has applied, and answers those who waited only for that.

@@ -67,7 +67,7 @@ func (c *Coordinator) open() {
 	s.send(s.id.Home, &seampb.SessionStep{Kind: seampb.SessionStep_OPEN, Session: s.id}, nil, func(resp *seampb.Response) {
 		if e := resp.Error; e != nil {
 			s.lose()
-			c.queue.drop(func(t *Transaction) bool { return isFinal(e) && t.fail(e) })
+			c.queue.drop(func(t *Transaction) bool { return e.Final() && t.fail(e) })
 			return
 		}
 		s.id = &seampb.Session{Home: s.id.Home, Nonce: s.id.Nonce, Coordinator: s.id.Coordinator, Opened: resp.Timestamp}
