@@ -90,10 +90,11 @@ func (r *Replica) borrow(log []stretchOn) bool {
 		if !ok || shared == s.last().Index {
 			continue
 		}
-		rest := &Replica{}
+		rest := &Replica{InDoubt: r.InDoubt, Intact: r.Intact}
 		rest.Follow(rangestate.State{RangeState: r.at(shared).State}, rangestate.Position{Index: shared, Term: r.at(shared).Term}, logged(s.from(shared+1)))
 		r.Stages = append(slices.DeleteFunc(r.Stages, func(s *Stage) bool { return s.Index > shared }), rest.Stages[1:]...)
 		r.Usable, r.Committed, r.Recipe = rest.Usable, max(r.Committed, min(s.Committed, rest.Usable)), cmp.Or(r.Recipe, &Recipe{})
+		r.InDoubt, r.Intact = rest.InDoubt, rest.Intact
 		r.Recipe.Loans = append(r.Recipe.Loans, &Loan{Store: s.store, Range: s.Range, First: shared + 1, Last: s.last(), Bytes: s.Bytes})
 		return true
 	}

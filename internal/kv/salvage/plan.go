@@ -3,6 +3,7 @@ package salvage
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -50,6 +51,8 @@ type planner struct {
 	// These are by range.
 	replicas map[uint64][]*candidate
 	elected  map[uint64]*candidate
+	// holders has, for each store, the replica whose applied data has each key (R7).
+	holders map[uint64]*keys.Map[*candidate]
 	// work is the bytes that each store is to export.
 	work map[uint64]int64
 }
@@ -58,6 +61,7 @@ func newPlanner(survivors []*Survivor, unreadable []replicaID) *planner {
 	p := &planner{
 		stores: map[uint64]*Survivor{}, unreadable: unreadable, reached: pool(survivors), known: directory.New(),
 		replicas: map[uint64][]*candidate{}, elected: map[uint64]*candidate{}, work: map[uint64]int64{},
+		holders: map[uint64]*keys.Map[*candidate]{},
 	}
 	for _, s := range survivors {
 		p.stores[s.Store] = s
@@ -68,10 +72,14 @@ func newPlanner(survivors []*Survivor, unreadable []replicaID) *planner {
 		for _, d := range s.Known {
 			p.known.Learn(&seampb.Route{Range: d})
 		}
+		p.holders[store] = keys.NewMap[*candidate]()
 		for _, r := range s.Replicas {
-			d := r.at(r.Committed).State.Range
+			d, c := r.at(r.Committed).State.Range, &candidate{Replica: r, on: s}
 			p.known.Learn(&seampb.Route{Range: d})
-			p.replicas[d.Id] = append(p.replicas[d.Id], &candidate{Replica: r, on: s})
+			p.replicas[d.Id] = append(p.replicas[d.Id], c)
+			if r.Recipe.GetParent() == 0 {
+				p.holders[store] = p.holders[store].Assign(r.Stages[0].State.Range.Span(), c)
+			}
 		}
 	}
 	return p
@@ -149,11 +157,13 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 			v.limit(verdict{Support_MINORITY, whyInexact})
 			committed = c.Stages[0].Index - bit(c.Recipe.GetParent() != 0)
 		}
+		source := &Source{
+			Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
+			Through: through, Committed: committed, Recipes: recipes,
+		}
+		p.measure(source, c)
 		offers = append(offers, offer{
-			&Source{
-				Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
-				Through: through, Committed: committed, Complete: p.complete(c), LiveBytes: c.LiveBytes, InDoubt: c.InDoubt, Intact: c.Intact, Recipes: recipes,
-			},
+			source,
 			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through},
 		})
 	}
@@ -176,6 +186,24 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 	}
 	add(c.at(through).State.Range, through, p.elected[id] == c && through == c.Usable, v)
 	return offers
+}
+
+// measure fills in all that a source says of its data. A replica knows only of the keys that it has applied, and a merge in
+// its tail brings in another's, which may be locked from earlier (R28), or in doubt. So each figure is the worst of all its keys' holders.
+func (p *planner) measure(s *Source, c *candidate) {
+	givers := []*candidate{c}
+	for held := range p.holders[c.on.Store].Overlapping(s.Span()) {
+		if held.Value != nil && !slices.Contains(givers, held.Value) {
+			givers = append(givers, held.Value)
+		}
+	}
+	s.Complete = math.MaxInt64
+	for _, giver := range givers {
+		s.Complete, s.LiveBytes = min(s.Complete, p.complete(giver)), s.LiveBytes+giver.LiveBytes
+		if giver.InDoubt {
+			s.InDoubt, s.Intact = true, leastIntact(s, giver.Intact)
+		}
+	}
 }
 
 // thawed reports whether a merge's right range is known to have gone on, so that no Commit of it is committed (R10).

@@ -196,3 +196,46 @@ func TestPlanDuringAMerge(t *testing.T) {
 	expectPlan(t, "the right range has thawed", "-m MINORITY s2 r1 @10; m- MINORITY s4 r2 @10", committing(2), store(4, copyOf(rangeOf(2, "m", "", 7), 2)))
 	expectPlan(t, "the left range may have decided elsewhere", "-m MINORITY s1 r1 @10; m- MINORITY s2 r2 @10", undecided(1), store(2, copyOf(frozen, 2)).with(removed(1)))
 }
+
+// A store has logged the Commit of a merge, and applied neither it nor any split that follows.
+func TestSourceIsMeasuredByEveryReplicaThatHoldsItsKeys(t *testing.T) {
+	right := rangeOf(2, "m", "", 3)
+	left := rangeOf(1, "", "m", 8).Apply(&wire.Change{Generation: 8, Begin: right.Range}, rangestate.Position{Index: 9, Term: 2})
+	frozen := right.Apply(&wire.Change{Freeze: left.Merge.Attempt}, rangestate.Position{Index: 9, Term: 2})
+	commit := &wire.Change{Commit: &wire.Commit{Freeze: frozen.Frozen, Right: right.Range}}
+	splitAt := func(key string) *wire.Change {
+		return &wire.Change{Generation: 9, Split: &wire.Split{Key: []byte(key), Right: 3}}
+	}
+	const ofLeft, ofBoth = "until 2000, 30 bytes, in doubt false after 0", "until 1000, 34 bytes, in doubt true after 500"
+	for want, tail := range map[string][]*wire.Change{
+		"-: " + ofBoth:                      {commit},
+		"-t: " + ofBoth + "; t-: " + ofBoth: {commit, splitAt("t")},
+		"-c: " + ofLeft + "; c-: " + ofBoth: {commit, splitAt("c")},
+	} {
+		l, r := copyOf(left, 2, tail...), copyOf(frozen, 2)
+		l.Complete, l.LiveBytes = 2000, 30
+		r.Complete, r.LiveBytes, r.InDoubt, r.Intact = 1000, 4, true, 500
+		var got []string
+		for _, s := range Plan([]*Survivor{store(1, l, r)}, nil) {
+			got = append(got, fmt.Sprintf("%s-%s: until %d, %d bytes, in doubt %v after %d", s.Start, s.End, s.Complete, s.LiveBytes, s.InDoubt, s.Intact))
+		}
+		if strings.Join(got, "; ") != want {
+			t.Errorf("\n got %s\nwant %s", strings.Join(got, "; "), want)
+		}
+	}
+}
+
+func TestDoubtThatATailRaisesIsTheSources(t *testing.T) {
+	doubt := &wire.Thresholds{Doubt: 900, Intact: 500}
+	for name, change := range map[string]*wire.Change{"a lost part": {Thresholds: doubt}, "the end of a load": {Restore: &wire.Restore{Next: &seampb.Restoration{}, Thresholds: doubt}}} {
+		all := rangeOf(1, "", "", 5)
+		lender := store(2).with(func(s *Survivor) {
+			s.Stretches = []*Stretch{{Range: 1, TermBefore: 2, Outline: []*Entry{{Index: 11, Term: 2, Change: change}}}}
+		})
+		for how, survivors := range map[string][]*Survivor{"logged": {store(1, copyOf(all, 2, change))}, "borrowed": {store(1, copyOf(all, 2)), lender}} {
+			if s := Plan(survivors, nil)[0]; !s.InDoubt || s.Intact != 500 {
+				t.Errorf("with %s that is %s, the source is %v", name, how, s)
+			}
+		}
+	}
+}

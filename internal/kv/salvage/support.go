@@ -94,7 +94,7 @@ func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 	return verdict{support: Support_SOUND}
 }
 
-// complete returns the time up to which a candidate has every write. A replica can vouch for that only if it has
+// complete returns the time up to which the keys that a candidate has applied have every write. A replica can vouch for that only if it has
 // right data, and is merely behind. One that has gone on from an old copy lacks writes from before its newest.
 func (p *planner) complete(c *candidate) int64 {
 	if parent := p.replicaOn(c.on, c.Recipe.GetParent()); parent != nil && p.complete(parent) == 0 {

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -21,11 +22,15 @@ func (s *Survivor) AddTombstone(rangeID uint64, t *wire.ReplicaTombstone) {
 }
 
 // Follow fills in the stages that lead from the applied state, up to any entry at which the replica would halt.
+// A doubt that the tail raises counts at once.
 func (r *Replica) Follow(state rangestate.State, applied rangestate.Position, tail []raftgroup.Entry) {
 	r.Stages, r.Usable = []*Stage{{Index: applied.Index, Term: applied.Term, State: state.RangeState}}, applied.Index
 	for _, e := range tail {
 		if e.Change != nil {
 			state = state.Apply(e.Change, e.Position)
+			if t := cmp.Or(e.Change.Thresholds, e.Change.Restore.GetThresholds()); t.GetDoubt() > t.GetRequests() {
+				r.InDoubt, r.Intact = true, leastIntact(r, t.Intact)
+			}
 		} else if e.Writes != nil && state.Legacy == nil && !applicable(e.Writes) {
 			break
 		}
@@ -35,6 +40,20 @@ func (r *Replica) Follow(state rangestate.State, applied rangestate.Position, ta
 		r.Usable = e.Index
 	}
 	r.Committed = max(min(r.Committed, r.Usable), applied.Index)
+}
+
+// doubter is a Replica or a Source.
+type doubter interface {
+	GetInDoubt() bool
+	GetIntact() int64
+}
+
+// leastIntact returns the time up to which no write is lost, once there is one more doubt.
+func leastIntact(d doubter, intact int64) int64 {
+	if d.GetInDoubt() {
+		return min(d.GetIntact(), intact)
+	}
+	return intact
 }
 
 func logged(entries []*Entry) (log []raftgroup.Entry) {

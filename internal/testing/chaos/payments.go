@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,6 +62,8 @@ type loss struct {
 	lossy []string
 }
 
+func laneStart(lane int) []byte { return fmt.Appendf(nil, "k/%02d/", lane) }
+
 func accountOf(receipt string) string { return receipt[:len("k/00/")] + "account" }
 
 func (b *books) fail(format string, args ...any) {
@@ -71,17 +74,37 @@ func (b *books) fail(format string, args ...any) {
 
 // startPaying also splits, merges and moves ranges. Each caller's last request is cut short by stop.
 func (b *books) startPaying() (stop func()) {
+	return b.startCallers(payers, func(ctx context.Context, rng *rand.Rand, caller, n int) {
+		if caller < 3 {
+			b.reshape(ctx, rng)
+		} else {
+			b.pay(ctx, paymentKind(rng.IntN(int(paymentKinds))), rng.Perm(paymentLanes), caller, n)
+		}
+	})
+}
+
+// startInEachLane has two callers for each. One pays there. The other writes to its first key, which is before all the receipts.
+func (b *books) startInEachLane() (stop func()) {
+	return b.startCallers(2*paymentLanes, func(ctx context.Context, _ *rand.Rand, caller, n int) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if lane := caller / 2; caller%2 == 0 {
+			b.pay(ctx, namedTransfer, []int{lane}, lane, n)
+		} else {
+			b.goClients[0].Put(ctx, laneStart(lane), []byte("0"))
+		}
+	})
+}
+
+// startCallers has each make one call after another, which are numbered.
+func (b *books) startCallers(count int, call func(ctx context.Context, rng *rand.Rand, caller, n int)) (stop func()) {
 	var wg sync.WaitGroup
 	ctx, cancel := context.WithCancel(b.ctx)
-	for caller := range payers {
+	for caller := range count {
 		wg.Go(func() {
 			rng := b.random(uint64(100*len(b.losses) + caller))
 			for n := 0; sleep(ctx, 20*time.Millisecond) == nil; n++ {
-				if caller < 3 {
-					b.reshape(ctx, rng)
-				} else {
-					b.pay(ctx, rng, caller, n)
-				}
+				call(ctx, rng, caller, n)
 			}
 		})
 	}
@@ -101,9 +124,10 @@ func (b *books) reshape(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-func (b *books) pay(ctx context.Context, rng *rand.Rand, caller, n int) {
-	p := &payment{kind: paymentKind(rng.IntN(int(paymentKinds))), firstLoss: len(b.losses)}
-	for _, lane := range rng.Perm(paymentLanes)[:sized(p.kind < namedAdd, 3, 1)] {
+// pay makes a payment in the first few of some lanes.
+func (b *books) pay(ctx context.Context, kind paymentKind, lanes []int, caller, n int) {
+	p := &payment{kind: kind, firstLoss: len(b.losses)}
+	for _, lane := range lanes[:min(len(lanes), sized(p.kind < namedAdd, 3, 1))] {
 		p.receipts = append(p.receipts, fmt.Sprintf("k/%02d/%02d-%d-%06d", lane, caller, len(b.losses), n))
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -173,6 +197,20 @@ func (b *books) mayLose(p *payment, key string) bool {
 	})
 }
 
+// vouched describes what the salvages since a payment have said of a key.
+func (b *books) vouched(p *payment, key string) string {
+	var said []string
+	for _, l := range b.losses[p.firstLoss:] {
+		support, until := l.doubts(key)
+		if support == "" {
+			said = append(said, "a salvage calls its span sound")
+			continue
+		}
+		said = append(said, fmt.Sprintf("a salvage gives its span the support %q and the until %d, which is %v after the payment", support, until, time.Duration(until-p.at)))
+	}
+	return strings.Join(said, ", and ")
+}
+
 // mayBeUnknown reports whether a repeat of a payment may be told that its outcome is unknown.
 func (b *books) mayBeUnknown(p *payment) bool {
 	return b.mayLose(p, p.receipts[0]) || slices.ContainsFunc(b.losses, func(l loss) bool {
@@ -202,7 +240,7 @@ func (b *books) audit(values map[string]int64) (lost int) {
 			case n > 1, n == 1 && p.refused:
 				b.fail("%+v was applied to %s %d times", *p, key, n)
 			case n == 0 && applied && !b.mayLose(p, key):
-				b.fail("%+v lacks %s, and no salvage has said so", *p, key)
+				b.fail("%+v lacks %s, though %s", *p, key, b.vouched(p, key))
 			case n == 0 && p.at != 0:
 				lost++
 			case p.kind < etcdPuts:

@@ -87,6 +87,7 @@ var Scenarios = []Scenario{
 	{"salvage-reboot", Quick, oneSize(salvageScript(deadAndRebooted)), "one disk dies and another machine reboots, and a salvage and a restore lose nothing"},
 	{"salvage-two-of-five", System, oneSize(salvageScript(twoOfFive)), "two die after a third fell behind; only what the report names is lost, and no repeat pays twice"},
 	{"salvage-two-of-three", System, oneSize(salvageScript(twoOfThree)), "the same with one survivor; the lost nodes then turn up, and serve no client of the new cluster"},
+	{"salvage-merges", System, oneSize(salvageScript(cutOffInMerges)), "the same with a survivor that is cut off while 40 ranges merge under the payments"},
 	{"salvage-clock", System, oneSize(withSkew(salvageScript(slowSurvivor))), "the same with a survivor whose clock is an hour behind (needs Go)"},
 	{"salvage-three-of-five", Manual, oneSize(salvageScript(threeOfFive)), "the same with ranges that have no replica left"},
 	{"salvage-old-disk", Manual, oneSize(salvageScript(deadAndOldDisk)), "the same with a dead node beside an old copy of a disk"},

@@ -17,6 +17,8 @@ type disaster struct {
 	// lossy are the kinds of support under which its salvage may lack writes.
 	lossy  []string
 	strike func(r *run, a, b, c *local.Node) error
+	// byLane gives each lane its own callers, and leaves the splits and merges to strike.
+	byLane bool
 	// after, if set, gets the old cluster once the new one is open.
 	after func(r *run, old *local.Cluster) error
 }
@@ -36,6 +38,11 @@ var (
 	twoOfThree = disaster{nodes: 3, lossy: lostDisks, after: (*run).meetOriginals, strike: func(r *run, a, b, _ *local.Node) error {
 		r.kill(a, b)
 		return nil
+	}}
+	cutOffInMerges = disaster{nodes: 3, lossy: lostDisks, byLane: true, strike: func(r *run, a, b, c *local.Node) error {
+		err := r.untilLanesMerge()
+		r.outrunAndDie(c, a, b)
+		return err
 	}}
 	threeOfFive = disaster{nodes: 5, lossy: lostDisks, strike: func(r *run, a, b, c *local.Node) error {
 		r.kill(a, b, c)
@@ -58,6 +65,37 @@ var (
 		return errors.Join(errA, errB, a.Restore(copyOfA), b.Restore(copyOfB), r.start(a, b))
 	}}
 )
+
+// untilLanesMerge cuts each lane before its receipts, and has them all merge again at once over slow links. It returns when
+// the first few have. Many others then have a Commit in their logs, and a right half that has frozen with a payment's locks.
+func (r *run) untilLanesMerge() error {
+	const few = 3
+	if err := inParallel(paymentLanes, paymentLanes, func(lane int) error {
+		return r.goClients[0].Split(r.ctx, append(laneStart(lane), '0'))
+	}); err != nil {
+		return err
+	}
+	r.setLinks(link{delay: 100 * time.Millisecond}, everywhere)
+	sleep(r.ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
+	defer cancel()
+	ended := make(chan error, paymentLanes)
+	for lane := range paymentLanes {
+		go func() {
+			_, err := r.goClients[0].Merge(ctx, laneStart(lane))
+			ended <- err
+		}()
+	}
+	var failures []error
+	for merged := 0; merged < few; {
+		if err := <-ended; err == nil {
+			merged++
+		} else if failures = append(failures, err); len(failures) > paymentLanes-few {
+			return errors.Join(failures...)
+		}
+	}
+	return nil
+}
 
 // outrunAndDie has one node fall behind, and then kills others, whose last words reach only each other.
 func (r *run) outrunAndDie(lagging *local.Node, victims ...*local.Node) {
@@ -108,7 +146,7 @@ func withSkew(s Script) Script {
 // suffer returns the report of the salvage. Payments go on until that has ended the cluster.
 func (b *books) suffer(d disaster) (*salvageReport, error) {
 	for lane := range paymentLanes {
-		if err := b.goClients[0].Split(b.ctx, fmt.Appendf(nil, "k/%02d/", lane)); err != nil {
+		if err := b.goClients[0].Split(b.ctx, laneStart(lane)); err != nil {
 			return nil, err
 		}
 	}
@@ -119,7 +157,11 @@ func (b *books) suffer(d disaster) (*salvageReport, error) {
 	}); err != nil {
 		return nil, err
 	}
-	defer b.startPaying()()
+	if d.byLane {
+		defer b.startInEachLane()()
+	} else {
+		defer b.startPaying()()
+	}
 	sleep(b.ctx, 2*time.Second)
 	if err := errors.Join(d.strike(b.run, trio[0], trio[1], trio[2]), sleep(b.ctx, 2*time.Second)); err != nil {
 		return nil, err

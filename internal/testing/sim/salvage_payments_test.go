@@ -49,6 +49,8 @@ type disaster struct {
 	cleared bool
 	// work is one request of the load.
 	work func()
+	// untilCutOff, if set, runs until the moment at which the node that falls behind is cut off.
+	untilCutOff func(*Node)
 }
 
 func newDisaster(seed uint64) *disaster {
@@ -84,7 +86,9 @@ func (d *disaster) lose(oneReboots, slowClocks bool) {
 		}
 	}
 
-	d.load(300*time.Millisecond, 2*time.Millisecond)
+	if d.load(300*time.Millisecond, 2*time.Millisecond); d.untilCutOff != nil {
+		d.untilCutOff(lagging[0])
+	}
 	d.Partition(lagging, d.Nodes)
 	d.Partition(d.Nodes, lagging)
 	d.load(pick(d.Cluster, 0, time.Second, 5*time.Second), 50*time.Millisecond)
@@ -175,6 +179,17 @@ func (d *disaster) mayLack(key string, at int64, least salvage.Support) bool {
 	})
 }
 
+// vouched describes what the salvages have said of a payment's keys.
+func (d *disaster) vouched(p *payment) (text string) {
+	for _, s := range d.salvages {
+		for _, key := range p.own {
+			source := s.source([]byte(key))
+			text += fmt.Sprintf("\n%s, written at %d, is in a span with support %v, until %d", key, p.result.GetTimestamp(), source.Support, source.Complete)
+		}
+	}
+	return text
+}
+
 func (d *disaster) judge(repeated, lossless bool) {
 	d.finish()
 	items := d.items()
@@ -194,7 +209,7 @@ func (d *disaster) judge(repeated, lossless bool) {
 		case most > 1:
 			d.Failf("the legs of %v have applied %v times, and its date is %d", p.own, applied, p.Date)
 		case at != 0 && (unexplained || lossless && least == 0), repeated && p.err == nil && least == 0:
-			d.Failf("%v is said to be done, and its legs have applied %v times", p.own, applied)
+			d.Failf("%v is said to be done, and its legs have applied %v times%s", p.own, applied, d.vouched(p))
 		case least < most && (lossless || unexplained && !listed):
 			d.Failf("the legs of %v have applied %v times, and nothing says so", p.own, applied)
 		case repeated && p.err != nil && !(listed && (at == 0 || atRisk)) && !d.mayLack(string(p.RequestId), at, salvage.Support_SOUND) && (d.cleared || !d.inDoubtfulSpan(p)):
