@@ -532,7 +532,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [In a crowd of scans, few transfers through the etcd API succeed](bug-etcd-transfers-beside-scans.md) | `etcd-transfers-beside-scans` |
 | [One clock that was set back let an expired certificate in](bug-expired-certificate-gets-in.md) | |
 | [A salvage of old disks did not report a loss](bug-salvage-of-old-disks-missed-a-loss.md) | |
-| [A node that started with its clock behind kept an expired certificate's connection](bug-expired-gets-in-at-start.md) | `expired-gets-in-at-start` |
+| [A node that started with its clock behind kept an expired certificate's connection](bug-expired-gets-in-at-start.md) | |
 | [An import changed half a surrogate pair into U+FFFD](bug-half-a-surrogate-pair.md) | |
 | [Of two values for one flag, the last won in silence](bug-last-of-two-flags.md) | |
 | [A client with a prefix could misstate any feed's lag](bug-lag-of-anothers-feed.md) | |

@@ -11,7 +11,7 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 )
 
-// Writes wait for their node to hear the time until their connection is judgeWithin old, and look every judgeEvery.
+// Requests wait for their node to hear the time until their connection is judgeWithin old, and look every judgeEvery.
 const judgeWithin, judgeEvery = 5 * time.Second, 10 * time.Millisecond
 
 // listenFor is how long a member that has just started answers nobody, unless it hears the time sooner.
@@ -19,7 +19,7 @@ const listenFor = 2 * time.Second
 
 var errExpired = errors.New("the certificate has expired by another node's clock")
 
-// ErrInDoubt refuses a write that another node, or a later try, may take.
+// ErrInDoubt refuses a request that another node, or a later try, may take.
 var ErrInDoubt = errors.New("the node has not yet heard from a cluster whether the certificate is still in date")
 
 // Admit is GrantOf for a connection that will be watched. Before NoteTime a handshake has only the machine's clock, which may be
@@ -30,7 +30,7 @@ func (s *Source) Admit(state *tls.ConnectionState, latest func() (_ time.Time, k
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		expiry, _ := s.trust.goodUntil(state.PeerCertificates, s.timeFor(state.PeerCertificates, s.cert), x509.ExtKeyUsageAny)
-		g.doubt = &doubt{opened: time.Now(), expiry: expiry, listenUntil: s.listenUntil, latest: latest}
+		g.doubt = &doubt{opened: time.Now(), expiry: expiry, listenUntil: s.listenUntil, latest: latest, agreed: &s.agreed}
 	}
 	return g
 }
@@ -46,6 +46,7 @@ type doubt struct {
 	opened, expiry time.Time
 	listenUntil    time.Time
 	latest         func() (time.Time, bool)
+	agreed         *atomic.Pointer[agreedTime]
 	cleared        atomic.Bool
 }
 
@@ -54,21 +55,25 @@ func (d *doubt) judge() (cleared, heard bool) {
 	if d == nil || d.cleared.Load() {
 		return true, true
 	}
-	if now, known := d.latest(); !known || now.Add(-time.Since(d.opened)).After(d.expiry) {
+	now, known := d.latest()
+	if agreed := d.agreed.Load(); !known && agreed != nil { // the node has heard the time, and been cut off since
+		now, known = agreed.was.Add(time.Since(agreed.noted)), true
+	}
+	if !known || now.Add(-time.Since(d.opened)).After(d.expiry) {
 		return false, known
 	}
 	d.cleared.Store(true)
 	return true, true
 }
 
-// InDoubt reports whether the certificate may have expired before its connection was made. It must then change nothing.
+// InDoubt reports whether the certificate may have expired before its connection was made. It must then be served no data, and change none.
 func (g *Grant) InDoubt() bool {
 	cleared, _ := g.doubt.judge()
 	return !cleared
 }
 
 // Screen comes before a request is taken or an answer sent, and its error must end the connection.
-// A caller in doubt passes only while its node hears no other clock, and has listened for one in vain.
+// A caller in doubt passes only while its node hears no other clock, and has listened for one in vain. It then gets only what needs no judgment.
 func (g *Grant) Screen(ctx context.Context) error {
 	for {
 		switch cleared, heard := g.doubt.judge(); {

@@ -71,3 +71,13 @@ func TestCertificateExpiresWithItsAuthority(t *testing.T) {
 		t.Errorf("in doubt: %v, and kept: %v", g.InDoubt(), kept)
 	}
 }
+
+func TestIdleCallerIsJudgedByATimeThatItsNodeNoLongerHears(t *testing.T) {
+	for _, behind := range []time.Duration{0, 30 * year} {
+		_, node := generated(t)
+		g := node.Admit(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{node.cert.Leaf}}, func() (time.Time, bool) { return time.Time{}, false })
+		if node.NoteTime(time.Now().Add(behind)); g.InDoubt() != (behind > 0) {
+			t.Errorf("with a clock %v behind, in doubt: %v", behind, g.InDoubt())
+		}
+	}
+}

@@ -20,12 +20,18 @@ func guard(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.U
 	if err := permit(ctx, req); err != nil {
 		return nil, err
 	}
-	if g := certs.GrantIn(ctx); g.InDoubt() && allows(&certs.Grant{Role: certs.Reader}, req) != nil { // it may write
-		if err := g.AwaitJudgment(ctx); err != nil {
-			return nil, status.Errorf(codes.Unavailable, "seam: %v", err)
-		}
+	if err := awaitJudgment(ctx); err != nil {
+		return nil, err
 	}
 	return handler(ctx, req)
+}
+
+// awaitJudgment sends a caller elsewhere, unless the node can soon tell that its certificate is in date.
+func awaitJudgment(ctx context.Context) error {
+	if err := certs.GrantIn(ctx).AwaitJudgment(ctx); err != nil {
+		return status.Errorf(codes.Unavailable, "seam: %v", err)
+	}
+	return nil
 }
 
 // permit refuses in etcd's own words, by which its clients know the error. Their health check takes it for health.

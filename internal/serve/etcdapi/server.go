@@ -56,7 +56,7 @@ func Register(s *rpc.Server, c *client.Client, node Node) *Watches {
 			return nil // its calls must pass the guard
 		}
 		if certs.GrantIn(ctx).InDoubt() {
-			return nil // its writes must wait there
+			return nil // they must wait there
 		}
 		return inline{kv, c.NewBatch()}
 	})

@@ -125,6 +125,9 @@ func (w *watch) footprint() int64 { return int64(watchBytes + len(w.span.Start) 
 
 // Watch serves one stream. That ends with Unavailable if the node stops or is cut off, and the client resumes elsewhere.
 func (s *Watches) Watch(call pb.Watch_WatchServer) error {
+	if err := awaitJudgment(call.Context()); err != nil {
+		return err
+	}
 	ctx, end := context.WithCancelCause(call.Context())
 	st := &watchStream{s: s, call: call, ctx: ctx, end: end, account: memory.AccountOf(ctx), watches: map[int64]*watch{}, wake: make(chan struct{}, 1)}
 	defer st.close()

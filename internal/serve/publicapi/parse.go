@@ -22,13 +22,18 @@ type parser struct {
 	err      error
 }
 
-func forReading(ctx context.Context) *parser { return &parser{grant: certs.GrantIn(ctx)} }
-
-func forWriting(ctx context.Context) *parser {
-	p := &parser{grant: certs.GrantIn(ctx), writes: true, overHTTP: ctx.Value(bodyKey{}) != nil}
+// forReading waits until the node can tell that the caller's certificate is in date.
+func forReading(ctx context.Context) *parser {
+	p := &parser{grant: certs.GrantIn(ctx)}
 	if err := p.grant.AwaitJudgment(ctx); err != nil {
 		p.err = fail(apipb.Error_UNAVAILABLE, "%v", err)
 	}
+	return p
+}
+
+func forWriting(ctx context.Context) *parser {
+	p := forReading(ctx)
+	p.writes, p.overHTTP = true, ctx.Value(bodyKey{}) != nil
 	return p
 }
 

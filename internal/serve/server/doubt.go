@@ -11,6 +11,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/serve/systemapi"
 )
 
 // A screenedConn is that of a caller who came in doubt. Nothing passes either way unless Grant.Screen allows it.
@@ -37,20 +38,27 @@ func (c screenedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// awaitJudgment holds an admin's change as a write is held, or it could take effect just as its node hears the time.
-// Founding, removal and salvage are left out, since they must work on a node that hears no other.
+// A node that cannot yet judge a caller's certificate serves it no data, and lets it change nothing. It does only what must
+// work on a node that hears no other: status, founding, removal and salvage. Whatever is not named here waits.
+
+// awaitJudgment is for unary calls. Status and routes do not come here.
 func awaitJudgment(ctx context.Context, req any, info *grpc.UnaryServerInfo) error {
 	switch req.(type) {
-	case *seampb.DrainRequest, *seampb.UpgradeRequest, *seampb.ChangeSettingsRequest, *seampb.ImportRequest,
-		*seampb.SetPolicyRequest, *seampb.DropPolicyRequest, *seampb.CreatePinRequest, *seampb.DropPinRequest,
-		*seampb.StartBackupRequest, *seampb.StopBackupRequest:
-	default:
-		if !strings.HasPrefix(info.FullMethod, "/seam.restore.") {
-			return nil
-		}
+	case *seampb.InitRequest, *seampb.RemoveRequest:
+		return nil
+	case *systemapi.KeepRequest: // the audit entries of those
+		return nil
+	}
+	if strings.HasPrefix(info.FullMethod, "/seam.salvage.") {
+		return nil
 	}
 	if err := certs.GrantIn(ctx).AwaitJudgment(ctx); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	return nil
+}
+
+// needsJudgment is for the requests of a stream.
+func needsJudgment(req *seampb.Request) bool {
+	return req.RangeOp == nil || req.RangeOp.Kind != seampb.RangeOp_DESCRIBE
 }

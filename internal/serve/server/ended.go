@@ -47,9 +47,11 @@ func (s *Server) ForAdmins() grpc.ServiceRegistrar {
 
 // ForNodes is ForAdmins for calls that only another node may make.
 func (s *Server) ForNodes() grpc.ServiceRegistrar {
-	return s.rpc.Through(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	return s.rpc.Through(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if s.cfg.Certs != nil && certs.GrantIn(ctx).Role != certs.Node {
 			return nil, status.Error(codes.PermissionDenied, "only a node may ask for this")
+		} else if err := awaitJudgment(ctx, req, info); err != nil {
+			return nil, err
 		}
 		return handler(ctx, req)
 	})

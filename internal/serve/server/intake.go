@@ -122,7 +122,7 @@ func (in *intake) sort() {
 		if (req.Write.GetStep() != nil || req.Reminder != nil || req.Write.AsksAboutEffect()) && !st.mayBeNode() {
 			err = errStep
 		}
-		doubted := (req.Write != nil || isAction(req.Request)) && st.grant.InDoubt()
+		doubted := st.grant.InDoubt() && needsJudgment(req.Request)
 		if isAction(req.Request) && (err != nil || !doubted) {
 			st.s.logAction(st.ctx, "RangeOp", req.RangeOp, err)
 		}
@@ -132,10 +132,10 @@ func (in *intake) sort() {
 		case len(req.Write.GetRequestId()) > 0 && req.Write.Born == 0 && req.Write.Kind() == seampb.MutationWrite:
 			// Nothing would show that it was on its way while its ID's record expired.
 			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_INVALID_ARGUMENT, "a write with a request ID needs the time of its birth")
-		case doubted: // to wait would hold up the stream's reads
-			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_UNAVAILABLE, certs.ErrInDoubt.Error())
 		case req.Txn != nil, req.Reminder != nil:
 			st.coordinate(req.Request)
+		case doubted: // its client asks again, or elsewhere
+			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_UNAVAILABLE, certs.ErrInDoubt.Error())
 		case req.Write != nil:
 			in.writes = append(in.writes, req)
 		case isAction(req.Request):
