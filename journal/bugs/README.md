@@ -593,3 +593,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [A write-off could outlast its only audit entry](write-off-on-one-disk.md) | |
 | [Stores that a passing disk error had stopped waited for a restart](held-store-never-looked-again.md) | |
 | [Span deletes of new callers are refused while the first range is away](audit-backlog-refuses-callers.md) | `audit-backlog-refuses-callers` |
+| [A backup succeeded on files that its place would not serve](backup-on-an-archived-file.md) | |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"sync/atomic"
 	"time"
@@ -18,10 +19,15 @@ import (
 // A following job checks all the files that it rests on again and again, and pauses for patrolRest times as long as that took.
 const patrolRest, longestRest = 20, 5 * time.Minute
 
+// Such a check goes by the place's listing. Once in thoroughEvery it also tries each file, as a command does.
+const thoroughEvery = time.Hour
+
 // A chainWatch is what an owner knows of the files that its job rests on.
 type chainWatch struct {
 	backup.Auditor
 	patrolling atomic.Bool
+	// thoroughAt belongs to whoever is patrolling.
+	thoroughAt time.Time
 	// suspect has the next round of changes check them all.
 	suspect atomic.Bool
 	// shared is set once other nodes have seen a probe of this owner's.
@@ -112,8 +118,10 @@ func (r *round) confirm(ctx context.Context, existed bool) error {
 
 // checkChain fails with DataLoss if the place cannot restore a time at which one of the job's manifests ends.
 func (r *round) checkChain(ctx context.Context, at int64) error {
-	onNewest, err := r.chain.Check(ctx, r.bucket, backup.Audit{Cluster: r.cfg.ClusterID(), From: r.from, At: at, Moved: r.moved})
+	onNewest, err := r.chain.Check(ctx, r.bucket, backup.Audit{Cluster: r.cfg.ClusterID(), From: r.from, At: at, Thorough: r.awaited, Moved: r.moved})
 	switch {
+	case r.name.Full() && errors.Is(err, backup.ErrWithheld): // another would fare no better
+		return fmt.Errorf("the backup that was just written cannot be read: %w", err)
 	case backup.Lost(err):
 		if err := r.requirePlace(ctx); err != nil { // or the files are lost only to this node
 			return err
@@ -132,8 +140,11 @@ func (r *round) patrol(ctx context.Context) {
 	}
 	defer r.chain.patrolling.Store(false)
 	began := time.Now()
-	if _, err := r.chain.Check(ctx, r.bucket, backup.Audit{Cluster: r.cfg.ClusterID(), From: r.from, At: r.name.Timestamp, Moved: func() {}}); backup.Lost(err) {
+	audit := backup.Audit{Cluster: r.cfg.ClusterID(), From: r.from, At: r.name.Timestamp, Thorough: began.Sub(r.chain.thoroughAt) >= thoroughEvery, Moved: func() {}}
+	if _, err := r.chain.Check(ctx, r.bucket, audit); err != nil {
 		r.chain.suspect.Store(true)
+	} else if audit.Thorough {
+		r.chain.thoroughAt = began
 	}
 	sleep.For(ctx, min(patrolRest*time.Since(began), longestRest))
 }

@@ -32,7 +32,14 @@ type Bucket interface {
 }
 
 // FileState is what a place says of a file that is not read. Modified is by the place's own clock, in nanoseconds.
-type FileState struct{ Size, Modified int64 }
+type FileState struct {
+	Size, Modified int64
+	// Class is S3's storage class, or a file's permissions. A file may no longer be readable once that has changed.
+	Class string
+}
+
+// ErrWithheld is wrapped by errors about a file that is there, and that a working place does not serve, such as an archived one.
+var ErrWithheld = errors.New("the place lists the file, and does not serve it")
 
 // ErrAway is wrapped by a bucket's errors that may pass by themselves.
 var ErrAway = errors.New("the place is busy or out of reach")
@@ -150,7 +157,7 @@ func (f folder) Survey(ctx context.Context, prefix, after string) (map[string]Fi
 			continue
 		}
 		if info, err := f.disk.Stat(f.path(name)); err == nil {
-			files[name] = FileState{info.Size(), info.ModTime().UnixNano()}
+			files[name] = FileState{info.Size(), info.ModTime().UnixNano(), info.Mode().String()}
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}

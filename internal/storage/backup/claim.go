@@ -21,8 +21,12 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 	owner, err := readAll(ctx, b, OwnerFile)
 	if ours = err == nil; ours && string(bytes.TrimSpace(owner)) != cluster {
 		return false, taken(string(bytes.TrimSpace(owner)), cluster)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	} else if err != nil && !Lost(err) {
 		return false, err
+	}
+	var unreadable error
+	if errors.Is(err, ErrWithheld) {
+		unreadable = err
 	}
 	names, err := ListManifests(ctx, b)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -31,8 +35,10 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 		return false, fmt.Errorf("it holds a salvage, %w", ErrTaken)
 	}
 	// Whichever cluster came first has the oldest manifest that can be read.
-	var unreadable error
-	for _, n := range names {
+	for i, n := range names {
+		if errors.Is(unreadable, ErrWithheld) && !n.Full() && i < len(names)-1 { // a rule archives them by the thousand
+			continue
+		}
 		switch m, err := ReadNamed(ctx, b, n); {
 		case Lost(err):
 			unreadable = err

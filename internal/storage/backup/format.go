@@ -32,8 +32,10 @@ const (
 // ErrDamaged is wrapped by errors about a file that is cut short, changed, or another than was meant.
 var ErrDamaged = errors.New("the file is damaged, incomplete or from another backup")
 
-// Lost reports whether an error is about a file that is damaged or missing, and not about a place that fails.
-func Lost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) }
+// Lost reports whether an error is about a file that is damaged, missing or withheld, and not about a place that fails.
+func Lost(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrWithheld)
+}
 
 func damaged(file, format string, args ...any) error {
 	return fmt.Errorf("%s: %w: %s", file, ErrDamaged, fmt.Sprintf(format, args...))

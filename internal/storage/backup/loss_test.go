@@ -289,3 +289,50 @@ func TestAFileEndsThoughEveryPageEndsWithinAKey(t *testing.T) {
 		}
 	}
 }
+
+// withholding lists a file as before, and does not serve it.
+func withholding(b Bucket, why error, files ...string) Bucket {
+	return meddled{b, func(op, file string) error {
+		if op == "read" && slices.Contains(files, file) {
+			return why
+		}
+		return nil
+	}}
+}
+
+func TestAnAuditFindsEveryFileThatIsListedAndNotServed(t *testing.T) {
+	b := makeUpCluster(1, 200).place(t, InMemory(), twoChains[3:]...)
+	for _, n := range twoChains[3:] {
+		for _, file := range []string{n.File(), dataOf(t, b, n)} {
+			for _, why := range []error{ErrWithheld, fs.ErrPermission} {
+				known, q := new(Auditor), Audit{Cluster: "old", From: 80, At: 120, Moved: func() {}}
+				_, err := known.Check(t.Context(), b, q)
+				must(t, err)
+				_, first := new(Auditor).Check(t.Context(), withholding(b, why, file), q)
+				thorough := q
+				thorough.Thorough = true
+				_, again := known.Check(t.Context(), withholding(b, why, file), thorough)
+				_, later := known.Check(t.Context(), withholding(b, why, file), q)
+				if !errors.Is(first, why) || !errors.Is(again, why) || !errors.Is(later, why) {
+					t.Errorf("with %s refused, a first check gives %v, a thorough one %v, and the next %v", file, first, again, later)
+				}
+			}
+		}
+	}
+}
+
+func TestAPlaceIsKnownThoughItsOldestFilesAreArchived(t *testing.T) {
+	b := makeUpCluster(1, 200).place(t, InMemory(), twoChains...)
+	must(t, Claim(t.Context(), b, "old"))
+	files := []string{OwnerFile}
+	for i, n := range twoChains {
+		files = append(files, n.File())
+		archived := withholding(b, ErrWithheld, files...)
+		if ours, err := Inspect(t.Context(), archived, "old"); ours != (i < len(twoChains)-1) || ours != (err == nil) {
+			t.Errorf("with %v archived, it is ours: %v, %v", files, ours, err)
+		}
+		if _, err := Inspect(t.Context(), archived, "another"); !errors.Is(err, ErrTaken) {
+			t.Errorf("with %v archived, another cluster gets %v", files, err)
+		}
+	}
+}

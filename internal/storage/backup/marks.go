@@ -96,7 +96,7 @@ func Adopted(ctx context.Context, b Bucket) (latest int64, _ error) {
 		switch m, err := ReadNamed(ctx, b, n); {
 		case err != nil && (errors.Is(err, ErrAway) || ctx.Err() != nil):
 			return 0, err
-		case Lost(err):
+		case Lost(err) && !errors.Is(err, ErrWithheld):
 		case err != nil, m.Author == 0: // an old one may have been archived
 			return latest, nil
 		default:

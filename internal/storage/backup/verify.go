@@ -53,7 +53,7 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 	}
 	if owner, err := readAll(ctx, b, OwnerFile); err == nil && string(bytes.TrimSpace(owner)) != first.Cluster {
 		return nil, damaged(OwnerFile, "it names %.64q, and the backups are of cluster %s; delete it, and the next backup writes it again", bytes.TrimSpace(owner), first.Cluster)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	} else if err != nil && !Lost(err) {
 		return nil, err
 	}
 	// A listing is of no one moment, so a break must show in two.
@@ -77,8 +77,8 @@ func firstBreak(ctx context.Context, b Bucket) error {
 	return err
 }
 
-// An Auditor finds the files that a job's backups have lost. It reads each manifest once, and a data file only if its
-// size or its time says that it has changed. It is safe for concurrent use, and its zero value is ready.
+// An Auditor finds the files that a job's backups have lost. It reads each manifest once, and one byte of each data file.
+// It reads all of that only if its size or its time says that it has changed. It is safe for concurrent use, and its zero value is ready.
 type Auditor struct {
 	// sound has the states of each manifest's files, its own among them, from when they were found whole.
 	sound sync.Map
@@ -88,6 +88,8 @@ type Auditor struct {
 type Audit struct {
 	Cluster  string
 	From, At int64
+	// Thorough tries every file again. A place can cease to serve one, and list it as before.
+	Thorough bool
 	// Moved is called for each piece of work, from any goroutine.
 	Moved func()
 }
@@ -137,7 +139,9 @@ func (a *Auditor) checkOne(ctx context.Context, b Bucket, q Audit, n Name, files
 	for file, state := range before {
 		unchanged = unchanged && files[file] == state
 	}
-	if unchanged {
+	if unchanged && q.Thorough {
+		return a.try(ctx, b, q, n, before)
+	} else if unchanged {
 		return nil
 	}
 	m, err := ReadNamed(ctx, b, n)
@@ -164,6 +168,23 @@ func (a *Auditor) checkOne(ctx context.Context, b Bucket, q Audit, n Name, files
 		if _, err := readIndex(ctx, b, file); err != nil {
 			return err
 		}
+	}
+	return a.try(ctx, b, q, n, states)
+}
+
+// try reads a byte of each of a manifest's files, since a listing does not show that they are served. They are then sound.
+func (a *Auditor) try(ctx context.Context, b Bucket, q Audit, n Name, states map[string]FileState) error {
+	err := inGroups(slices.Sorted(maps.Keys(states)), func(file string) (bool, error) {
+		q.Moved()
+		_, err := read(ctx, b, file, 0, 1)
+		if err != nil && !Lost(err) && !errors.Is(err, ErrAway) && ctx.Err() == nil { // it has just been listed
+			err = fmt.Errorf("%w: %w", ErrWithheld, err)
+		}
+		return true, err
+	}, func(bool) error { return nil })
+	if err != nil {
+		a.sound.Delete(n)
+		return err
 	}
 	a.sound.Store(n, states)
 	return nil

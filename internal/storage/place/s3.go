@@ -214,7 +214,7 @@ func (b *s3Bucket) Survey(ctx context.Context, prefix, after string) (map[string
 		if object.Err != nil {
 			return nil, b.explain(prefix, object.Err)
 		} else if name := strings.TrimPrefix(object.Key, b.key("")); name > after {
-			files[name] = backup.FileState{Size: object.Size, Modified: object.LastModified.UnixNano()}
+			files[name] = backup.FileState{Size: object.Size, Modified: object.LastModified.UnixNano(), Class: object.StorageClass}
 		}
 	}
 	if err := ctx.Err(); err != nil { // which ends the listing in silence
@@ -232,6 +232,8 @@ func (b *s3Bucket) explain(name string, err error) error {
 		return fmt.Errorf("S3 has no bucket %q", b.bucket)
 	case refusal.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case refusal.Code == minio.InvalidObjectState:
+		err = fmt.Errorf("%w, since it is archived", backup.ErrWithheld)
 	case refusal.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:

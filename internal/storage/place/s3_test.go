@@ -157,3 +157,29 @@ func TestCredentialsThatCannotBeUsedAreNotCalledAbsent(t *testing.T) {
 		}
 	}
 }
+
+func TestArchivedFileIsLostAndListedAsChanged(t *testing.T) {
+	server, b := openFake(t, false)
+	if err := b.Create(t.Context(), "a", writing([]byte("1"))); err != nil {
+		t.Fatal(err)
+	}
+	before, _ := b.Survey(t.Context(), "", "")
+	server.Archive("ledger/a", "GLACIER")
+	after, _ := b.Survey(t.Context(), "", "")
+	if err := b.ReadAt(t.Context(), "a", make([]byte, 1), 0); !errors.Is(err, backup.ErrWithheld) || before["a"] == after["a"] {
+		t.Errorf("it was listed as %v and is as %v, and a read gives %v", before, after, err)
+	}
+}
+
+func TestServerThatRefusesConditionalWritesIsNamedForIt(t *testing.T) {
+	server, b := openFake(t, false)
+	server.Fail(func(r *http.Request) fakes3.Fault {
+		if r.Header.Get("If-None-Match") != "" {
+			return fakes3.NotImplemented
+		}
+		return fakes3.None
+	})
+	if err := b.Create(t.Context(), "a", writing(nil)); err == nil || !strings.Contains(err.Error(), "If-None-Match") || errors.Is(err, backup.ErrAway) {
+		t.Error(err)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"sync"
 	"time"
 
@@ -116,11 +117,19 @@ func (u *upload) finish() error {
 	options.SetMatchETagExcept("*")
 	if u.id == "" {
 		_, err := u.client.PutObject(ctx, u.bucket, u.key(u.name), bytes.NewReader(u.held), int64(len(u.held)), u.checksum(), "", options)
-		return u.explain(u.name, err)
+		return u.explainConditional(err)
 	}
 	_, err := u.client.CompleteMultipartUpload(ctx, u.bucket, u.key(u.name), u.id, u.parts, options)
 	if err == nil {
 		u.id = ""
+	}
+	return u.explainConditional(err)
+}
+
+// explainConditional is for the request that names a file, which is the only one with a condition.
+func (u *upload) explainConditional(err error) error {
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+		return fmt.Errorf("the server does not take conditional writes (If-None-Match), which keep a backup's files from being replaced: %w", u.explain(u.name, err))
 	}
 	return u.explain(u.name, err)
 }

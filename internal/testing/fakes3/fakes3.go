@@ -3,6 +3,7 @@ package fakes3
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"html"
 	"io"
@@ -26,6 +27,7 @@ const (
 	None Fault = iota
 	SlowDown
 	Denied
+	NotImplemented
 	Reset
 	AnswerLost
 	AnswerCut
@@ -46,6 +48,8 @@ type Server struct {
 type file struct {
 	data    []byte
 	written time.Time
+	// class is set once the file is archived.
+	class string
 }
 
 // Start runs a server. An unconditional one replaces a file even when it is asked not to, as some do.
@@ -85,6 +89,15 @@ func (s *Server) Lose(key string) error {
 	return nil
 }
 
+// Archive has a file listed with a storage class, and no longer served.
+func (s *Server) Archive(key, class string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.files[key]
+	f.class = class
+	s.files[key] = f
+}
+
 // Stats returns the size of the largest request, and how many uploads in parts are unfinished.
 func (s *Server) Stats() (largest, unfinished int) {
 	s.mu.Lock()
@@ -107,6 +120,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(answer, http.StatusServiceUnavailable, "SlowDown")
 	case Denied:
 		refuse(answer, http.StatusForbidden, "AccessDenied")
+	case NotImplemented:
+		refuse(answer, http.StatusNotImplemented, "NotImplemented")
 	case None, AnswerLost, AnswerCut:
 		s.serve(answer, r, body)
 	}
@@ -150,19 +165,21 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, body []byte) {
 		for i := range len(parts) {
 			data = append(data, parts[fmt.Sprint(i+1)]...)
 		}
-		s.files[key] = file{data, time.Now()}
+		s.files[key] = file{data: data, written: time.Now()}
 		delete(s.uploads, query.Get("uploadId"))
 		fmt.Fprint(w, "<CompleteMultipartUploadResult><Bucket>backups</Bucket></CompleteMultipartUploadResult>")
 	case inParts:
 		delete(s.uploads, query.Get("uploadId"))
 		w.WriteHeader(http.StatusNoContent)
 	case r.Method == http.MethodPut:
-		s.files[key] = file{body, time.Now()}
+		s.files[key] = file{data: body, written: time.Now()}
 	case r.Method == http.MethodDelete:
 		delete(s.files, key)
 		w.WriteHeader(http.StatusNoContent)
 	case !exists:
 		refuse(w, http.StatusNotFound, "NoSuchKey")
+	case f.class != "" && r.Method == http.MethodGet:
+		refuse(w, http.StatusForbidden, "InvalidObjectState")
 	default:
 		http.ServeContent(w, r, "", f.written, bytes.NewReader(f.data))
 	}
@@ -172,7 +189,8 @@ func (s *Server) list(w io.Writer, prefix, after string) {
 	fmt.Fprint(w, "<ListBucketResult><IsTruncated>false</IsTruncated>")
 	for _, key := range slices.Sorted(maps.Keys(s.files)) {
 		if f := s.files[key]; strings.HasPrefix(key, prefix) && key > after {
-			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified></Contents>", html.EscapeString(key), len(f.data), f.written.UTC().Format(time.RFC3339Nano))
+			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified><StorageClass>%s</StorageClass></Contents>",
+				html.EscapeString(key), len(f.data), f.written.UTC().Format(time.RFC3339Nano), cmp.Or(f.class, "STANDARD"))
 		}
 	}
 	fmt.Fprint(w, "</ListBucketResult>")
