@@ -29,7 +29,7 @@ func (g *Group) admit(m *wire.Message) {
 			return
 		}
 		freeze := change.GetCommit().GetFreeze()
-		if freeze == nil || g.holds(&wire.Position{Index: index, Term: m.EntriesTerm}) || g.owner.RightFrozen(freeze.Attempt) {
+		if freeze == nil || g.log.holds(&wire.Position{Index: index, Term: m.EntriesTerm}) || g.owner.RightFrozen(freeze.Attempt) {
 			continue
 		}
 		// The Commit proves that the Freeze is committed, which the right range's

@@ -7,30 +7,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// commit raises the commit index.
-func (g *Group) commit(index uint64) {
-	if index > g.meta.Commit {
-		g.meta.Commit = index
-		g.committed.Store(index)
-		g.owner.Schedule()
-		if index > g.stable {
-			g.host.AwaitLog()
-		}
-		if !g.commitOwed {
-			g.commitOwed = true
-			g.host.LogCommitLater(g)
-		}
-	}
-}
-
-// LogCommit logs the commit index, unless an entry has carried it. A replica that restarts
-// with no majority has nobody else to tell it that its last entries may be read.
-func (g *Group) LogCommit() {
-	if g.commitOwed = false; g.run != nil {
-		g.host.LogBatch().SetCommit(g.log, g.meta.Commit)
-	}
-}
-
 // countAcks has a leader commit what a quorum has stored. An entry of an earlier term is
 // committed only with one of its own, since a later leader could still replace it.
 //
@@ -38,24 +14,24 @@ func (g *Group) LogCommit() {
 // whatever is committed (R2).
 func (g *Group) countAcks() {
 	l := g.leader
-	words := append(make([]quorum.Word, 0, 8), quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation, Index: g.stable})
+	words := append(make([]quorum.Word, 0, 8), quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation, Index: g.log.stable})
 	for _, f := range l.followers {
 		words = append(words, quorum.Word{Replica: f.replica, Incarnation: f.incarnation, Index: f.match})
-		if f.match > g.stable {
+		if f.match > g.log.stable {
 			g.host.AwaitLog()
 		}
 	}
 	g.awaitLogIfAlone()
 	for _, w := range words {
-		if w.Index > g.meta.Commit && w.Index >= l.firstIndex && w.Index <= g.stable && g.enough(words, w.Index) {
-			g.commit(w.Index)
+		if w.Index > g.log.meta.Commit && w.Index >= l.firstIndex && w.Index <= g.log.stable && g.enough(words, w.Index) {
+			g.log.commit(w.Index)
 		}
 	}
 }
 
 // awaitLogIfAlone is for a leader that needs no acknowledgement, and so would have no other reason to count.
 func (g *Group) awaitLogIfAlone() {
-	if g.members.Voters().Len() == 1 && g.stable < g.log.LastIndex() {
+	if g.members.Voters().Len() == 1 && g.log.stable < g.log.lastIndex() {
 		g.host.AwaitLog()
 	}
 }
@@ -69,15 +45,15 @@ func (g *Group) awaitLogIfAlone() {
 // neighbor's log, a descriptor or a voter's message. It ends a campaign, which may have been
 // counting by the wrong members.
 func (g *Group) LearnCommitted(at *wire.Position) {
-	if g.run != nil && g.leader == nil && at.Index > g.meta.Commit && g.holds(at) {
+	if g.run != nil && g.leader == nil && at.Index > g.log.meta.Commit && g.log.holds(at) {
 		g.ballots = ballots{}
-		g.commit(at.Index)
+		g.log.commit(at.Index)
 	}
 }
 
 // newerChange returns the position of the committed entry that made a newer descriptor of the range, or nil.
 func (g *Group) newerChange() *wire.Position {
-	newer := g.env.Superseded(g.meta.Start, g.desc().GetGeneration())
+	newer := g.env.Superseded(g.log.meta.Start, g.desc().GetGeneration())
 	if newer.GetId() != g.rangeID {
 		return nil
 	}
@@ -90,7 +66,7 @@ func (g *Group) learnFromDirectory() {
 	case at == nil:
 	case !g.Leads():
 		g.LearnCommitted(at)
-	case at.Index > g.meta.Commit && g.holds(at) && g.clock.Now() >= g.leader.since+commitOverdue:
+	case at.Index > g.log.meta.Commit && g.log.holds(at) && g.clock.Now() >= g.leader.since+commitOverdue:
 		g.stepDown() // a leader commits only by counting
 		g.LearnCommitted(at)
 	}
@@ -105,18 +81,21 @@ func (g *Group) StepDownIfStuck() {
 	}
 }
 
-// tellCommitted puts the commit position in a message between replicas that have no leader.
-func (g *Group) tellCommitted(m *wire.Message) {
-	m.Commit = g.meta.Commit
-	m.CommitTerm, _ = g.log.Term(m.Commit) // a log always knows this one
-}
-
 // hearCommitted is the other end of tellCommitted. Without it, the replica with the
 // longest log could count by members or records that the others have left behind, and
 // never be elected.
 func (g *Group) hearCommitted(m *wire.Message) {
-	news := func(c loggedChange) bool { return g.meta.Commit < c.index && c.index <= m.Commit }
-	if slices.ContainsFunc(g.changes, news) {
+	news := func(c loggedChange) bool { return g.log.meta.Commit < c.index && c.index <= m.Commit }
+	if slices.ContainsFunc(g.log.changes, news) {
 		g.LearnCommitted(&wire.Position{Index: m.Commit, Term: m.CommitTerm})
 	}
+}
+
+// raiseKept has a leader work out how much of the log every replica has.
+func (g *Group) raiseKept() {
+	kept := g.log.meta.Commit
+	for _, f := range g.leader.followers {
+		kept = min(kept, f.match)
+	}
+	g.log.raiseKept(kept)
 }

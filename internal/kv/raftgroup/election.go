@@ -88,7 +88,7 @@ func (g *Group) watchLeader() {
 		g.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better
 	}
 	probeAt := g.heardAt + commitOverdue
-	if g.log.LastIndex() <= g.meta.Commit && g.Recorded() {
+	if g.log.lastIndex() <= g.log.meta.Commit && g.Recorded() {
 		probeAt = (g.heardAt + max(idleProbeInterval, idleProbeQuiets*g.owner.QuietFor())).Truncate(idleProbeGrid)
 	}
 	if g.probedAt != 0 || g.clock.Due(probeAt) {
@@ -168,7 +168,7 @@ func (g *Group) pokeMembers() {
 	for _, m := range g.desc().GetMembers() {
 		if m.Replica != g.id {
 			poke := &wire.Message{Kind: wire.Message_POKE, To: m.Replica}
-			g.tellCommitted(poke)
+			g.log.tellCommitted(poke)
 			g.send(poke)
 		}
 	}
@@ -177,13 +177,13 @@ func (g *Group) pokeMembers() {
 // stepPreVoteRequest answers only once the replica has no leader that it trusts.
 func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 	switch {
-	case g.lead != 0 && m.Term > g.meta.Term+1:
+	case g.lead != 0 && m.Term > g.log.meta.Term+1:
 		// The sender has seen a later term, and may be too new a member to be told of this one.
 	case g.leader != nil && g.leader.quorum && (g.Healthy() || !g.outdoneBy(from.Store)):
 		g.heartbeat(m.From)
 		return
 	case g.leader != nil:
-	case g.lead == m.From && m.Term > g.meta.Term:
+	case g.lead == m.From && m.Term > g.log.meta.Term:
 		g.deferred = &received{m, from}
 		g.forgetLeader() // it no longer thinks that it leads
 		return

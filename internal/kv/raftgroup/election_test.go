@@ -14,14 +14,14 @@ func TestOneOfTwoCrossingCampaignsGivesWay(t *testing.T) {
 		g.campaigns++
 		g.seekPreVotes()
 		host.sync(math.MaxInt)
-		last := g.lastEntry()
+		last := g.log.lastEntry()
 		request := &wire.Message{Kind: wire.Message_PRE_VOTE, From: 2, Term: 6, Index: last.Index, LogTerm: last.Term}
 		if rivalIsBehind {
 			request.Index--
 		}
 		hear(g, request)
 		hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, From: 2, Term: 6, Commit: 1})
-		if stood := g.meta.Term == 6; stood != rivalIsBehind {
+		if stood := g.log.meta.Term == 6; stood != rivalIsBehind {
 			t.Errorf("its rival is behind: %v; it stood for election: %v", rivalIsBehind, stood)
 		}
 	}
@@ -30,14 +30,14 @@ func TestOneOfTwoCrossingCampaignsGivesWay(t *testing.T) {
 // On slow disks a pre-vote stays open for seconds, and is asked for again and again.
 func TestCampaignGivesWayOnceInATermHoweverLongItHasLasted(t *testing.T) {
 	g, host := ofThree(t)
-	last := g.lastEntry()
+	last := g.log.lastEntry()
 	for _, stands := range []bool{false, true} {
 		g.campaigns += 3
 		g.seekPreVotes()
 		host.sync(math.MaxInt)
 		hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE, From: 2, Term: 6, Index: last.Index, LogTerm: last.Term})
 		hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, From: 2, Term: 6, Commit: 1})
-		if stood := g.meta.Term == 6; stood != stands {
+		if stood := g.log.meta.Term == 6; stood != stands {
 			t.Fatalf("it had given way before: %v; it stood for election: %v", stands, stood)
 		}
 	}
@@ -48,10 +48,10 @@ func TestCampaignGivesWayToARivalThatNoLongerWill(t *testing.T) {
 	g, host := ofThree(t)
 	g.id = 3
 	g.seekPreVotes()
-	last := g.lastEntry()
+	last := g.log.lastEntry()
 	hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, From: 2, Term: 6, Commit: 1})
 	hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE, From: 2, Term: 6, Index: last.Index, LogTerm: last.Term})
-	if host.sync(math.MaxInt); g.meta.Term == 6 {
+	if host.sync(math.MaxInt); g.log.meta.Term == 6 {
 		t.Error("it stood for election")
 	}
 }

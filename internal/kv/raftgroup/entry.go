@@ -55,7 +55,7 @@ func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 // applied state Allows. It is refused until any other is applied, and an entry of this term too,
 // which rules out those in the logs of earlier leaders.
 func (g *Group) ProposeChange(c *wire.Change) (index uint64, ok bool) {
-	if c.Members != nil && (!g.Serving() || slices.ContainsFunc(g.changes, func(c loggedChange) bool { return c.Members != nil })) {
+	if c.Members != nil && (!g.Serving() || slices.ContainsFunc(g.log.changes, func(c loggedChange) bool { return c.Members != nil })) {
 		return 0, false
 	}
 	if c.Thaw != nil {
@@ -101,8 +101,8 @@ func (g *Group) propose(data []byte) (index uint64, ok bool) {
 	if l.transferee != 0 || l.unapplied+len(data) > maxUnapplied {
 		return 0, false
 	}
-	index, l.unapplied = g.log.LastIndex()+1, l.unapplied+len(data)
-	g.appendToLog(index, g.meta.Term, data)
+	index, l.unapplied = g.log.lastIndex()+1, l.unapplied+len(data)
+	g.appendToLog(index, g.log.meta.Term, data)
 	g.advanceSoon()
 	return index, true
 }

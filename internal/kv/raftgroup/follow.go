@@ -11,10 +11,10 @@ import (
 
 // stepFromLeader takes an append, a heartbeat or a notice, of this term or a later one.
 func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
-	if m.Term == g.meta.Term && g.leader != nil || g.tooSickToLead(from.Store) || g.applyBacklogged(m) || !g.makeRoom(m) {
+	if m.Term == g.log.meta.Term && g.leader != nil || g.tooSickToLead(from.Store) || g.applyBacklogged(m) || !g.makeRoom(m) {
 		return
 	}
-	if m.Term > g.meta.Term || g.lead != m.From {
+	if m.Term > g.log.meta.Term || g.lead != m.From {
 		g.follow(m.Term, m.From)
 	}
 	if m.Kind != wire.Message_APPEND {
@@ -27,15 +27,14 @@ func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
 		g.takeAppend(from, m)
 	}
 	g.heardAt, g.probedAt = g.clock.Now(), 0
-	if m.Kept > g.kept {
-		g.kept = m.Kept
+	if g.log.raiseKept(m.Kept) {
 		g.Truncate()
 	}
 }
 
 // takeNotice listens only to the leader that the replica follows.
 func (g *Group) takeNotice(from Sender, m *wire.Message) {
-	if m.Term == g.meta.Term && m.From == g.lead {
+	if m.Term == g.log.meta.Term && m.From == g.lead {
 		g.stepFromLeader(from, m)
 	}
 }
@@ -45,11 +44,11 @@ func (g *Group) takeHeartbeat(from Sender, m *wire.Message) {
 	if m.ToIncarnation != g.env.Incarnation {
 		m.Commit = 0 // it speaks of a log that this disk may not have
 	}
-	if m.Commit > g.log.LastIndex() {
+	if m.Commit > g.log.lastIndex() {
 		g.host.Fail(fmt.Errorf("%w: range %d has lost log entries that it acknowledged", storeenv.ErrCorrupt, g.rangeID))
 		return
 	}
-	if g.commit(m.Commit); m.Kind == wire.Message_HEARTBEAT {
+	if g.log.commit(m.Commit); m.Kind == wire.Message_HEARTBEAT {
 		g.answer(from, &wire.Message{Kind: wire.Message_HEARTBEAT_RESPONSE, To: m.From, Term: m.Term, Stuck: g.stuckAt()})
 	}
 }
@@ -66,7 +65,7 @@ func (g *Group) noteLag() {
 // so nothing else would slow its leader. Only a replica with committed entries left to
 // apply drops any, so the wait ends whatever other ranges hold.
 func (g *Group) applyBacklogged(m *wire.Message) bool {
-	return len(m.Entries) > 0 && g.paused == nil && g.meta.Commit > g.applied.Index &&
+	return len(m.Entries) > 0 && g.paused == nil && g.log.meta.Commit > g.log.applied.Index &&
 		g.env.Log.Unreleased() > min(memory.PlanFor(g.env.Settings().NodeMemory).Unapplied, g.env.Settings().LogMaxBytes/2)
 }
 

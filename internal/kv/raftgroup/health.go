@@ -125,8 +125,8 @@ func (g *Group) CaughtUp(replica uint64) bool {
 }
 
 func (g *Group) caughtUp(f *follower) bool {
-	fresh := f.match+caughtUpWithin >= g.meta.Commit || f.match >= f.checkedLast && f.checkedLast > 0
-	return f.flowing && f.stuck == 0 && f.match+1 >= g.log.FirstIndex() && fresh && g.members.Full(f.replica, f.incarnation)
+	fresh := f.match+caughtUpWithin >= g.log.meta.Commit || f.match >= f.checkedLast && f.checkedLast > 0
+	return f.flowing && f.stuck == 0 && f.match+1 >= g.log.firstIndex() && fresh && g.members.Full(f.replica, f.incarnation)
 }
 
 // StalledFor is how long a learner has got nowhere. Waiting for a snapshot does
@@ -167,7 +167,7 @@ func (g *Group) noteCondition() {
 	c, l := &g.condition, g.leader
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.behind, c.proposed, c.full = c.behind[:0], g.log.LastIndex(), l.full
+	c.behind, c.proposed, c.full = c.behind[:0], g.log.lastIndex(), l.full
 	if !g.Recorded() {
 		c.behind = append(c.behind, g.env.Store)
 	}

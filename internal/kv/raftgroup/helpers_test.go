@@ -63,7 +63,7 @@ func (h *idle) Link(store, _ uint64) *Link {
 	return h.links[store]
 }
 
-func (*idle) LogCommitLater(*Group)               {}
+func (*idle) LogCommitLater(*Log)                 {}
 func (*idle) AwaitLog()                           {}
 func (h *idle) Logged(a Appended)                 { h.AfterLog(a.Durable) }
 func (*idle) Draft() *wire.Message                { return new(wire.Message) }

@@ -31,29 +31,23 @@ func (g *Group) beginHold(f *follower) {
 	if f.beforeSnapshot(f.took, now, g.env.Settings().LogMaxBytes/4); f.took != 0 && f.ration != 0 {
 		g.logger().Warn("slowing the range's writes, so that a replica can catch up within log.max-bytes", "store", f.store, "bytes_per_second", f.ration)
 	}
-	f.logHold = logHold{hold: g.applied.Index, heldAt: now, holdUntil: now + holdInFlight, holdLimit: now + holdInFlight}
+	f.logHold = logHold{hold: g.log.applied.Index, heldAt: now, holdUntil: now + holdInFlight, holdLimit: now + holdInFlight}
 }
 
 // heldAfter returns the index after which the log is held for a follower, if it is.
 func (g *Group) heldAfter(f *follower) (index uint64, held bool) {
 	index = max(f.hold, f.match)
-	return index, (g.clock.Now() < f.holdUntil || f.holdUntil != 0 && g.roomy()) && index+1 >= g.log.FirstIndex()
+	return index, (g.clock.Now() < f.holdUntil || f.holdUntil != 0 && g.log.roomy()) && index+1 >= g.log.firstIndex()
 }
-
-// roomy reports whether the logs may keep entries for those that lag. See raftlog.Options.MaxBytes.
-func (g *Group) roomy() bool { return g.env.Log.LiveBytes() <= g.env.Settings().LogMaxBytes/2 }
-
-// gettingShort reports whether half of that room is taken.
-func (g *Group) gettingShort() bool { return g.env.Log.LiveBytes() > g.env.Settings().LogMaxBytes/4 }
 
 // renewHold follows a follower's progress. One that has installed a snapshot is owed the log until
 // it lacks no more than would be kept for any follower.
 func (g *Group) renewHold(f *follower) {
 	switch {
 	case f.offered || f.holdUntil == 0:
-	case f.match+1 < g.log.FirstIndex():
+	case f.match+1 < g.log.firstIndex():
 		f.holdUntil = 0
-	case f.match+uint64(g.env.Settings().LogMaxEntries)/2 >= g.applied.Index && (f.match >= g.durable || !g.gettingShort()):
+	case f.match+uint64(g.env.Settings().LogMaxEntries)/2 >= g.log.applied.Index && (f.match >= g.log.durable || !g.log.gettingShort()):
 		f.logHold = logHold{}
 		f.endSpell(g.clock.Now())
 	default:
@@ -72,7 +66,7 @@ func (g *Group) MustWaitForRoom() bool {
 // waitForHolds reports whether the log is kept for any snapshot, and limits how long it will be.
 func (g *Group) waitForHolds() (wait bool) {
 	for _, f := range g.leader.followers {
-		if index, held := g.heldAfter(f); !held || index >= g.applied.Index {
+		if index, held := g.heldAfter(f); !held || index >= g.log.applied.Index {
 			continue
 		}
 		if wait = true; !f.waited && !g.Needs(f.store) {

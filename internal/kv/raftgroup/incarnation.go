@@ -18,7 +18,7 @@ import (
 func (g *Group) Members() *quorum.Config { return g.appliedMembers }
 
 func (g *Group) recountMembers() {
-	g.appliedMembers = membersOf(g.state, g.changes)
+	g.appliedMembers = membersOf(g.state, g.log.changes)
 	if g.members = g.appliedMembers; g.passedOver() {
 		g.members = membersOf(g.followed())
 	}
@@ -129,10 +129,10 @@ func (g *Group) recordable() []quorum.Word {
 
 // RecordApplied is called when a record of incarnations has been applied, after SetState.
 func (g *Group) RecordApplied(record *wire.Incarnations) {
-	g.saveMeta() // or a restart would not know that it is committed
+	g.log.saveMeta() // or a restart would not know that it is committed
 	if record.Of(g.id) == g.env.Incarnation {
 		g.unsyncedRecords++
-		g.afterLog(func() {
+		g.log.afterSync(func() {
 			g.unsyncedRecords--
 			g.owner.Publish()
 		})
@@ -140,4 +140,24 @@ func (g *Group) RecordApplied(record *wire.Incarnations) {
 	if g.awaited.Store(nil); g.Leads() {
 		g.countQuorum()
 	}
+}
+
+// LoggedMemberChanges counts the changes of members that are in the log and not yet applied.
+func (g *Group) LoggedMemberChanges() (n uint32) {
+	for _, c := range g.log.changes {
+		if c.GetMembers() != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// LoggedRange returns the descriptor that the changes in the log would leave.
+func (g *Group) LoggedRange() *seampb.Descriptor {
+	state, changes := g.followed()
+	for _, c := range changes {
+		term, _ := g.log.term(c.index)
+		state = state.Apply(c.Change, rangestate.Position{Index: c.index, Term: term})
+	}
+	return state.GetRange()
 }

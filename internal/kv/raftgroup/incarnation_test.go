@@ -18,7 +18,7 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 	record := &wire.Incarnations{}
 	record.Set(g.id, second)
 	logAtTwo := func(data []byte) {
-		g.noteAppended(2, 2, [][]byte{data})
+		g.heed(g.log.noteAppended(2, 2, [][]byte{data}))
 	}
 	expect := func(when string, firstCounts, secondCounts bool) {
 		if c := g.Members(); c.Full(g.id, first) != firstCounts || c.Full(g.id, second) != secondCounts {
@@ -30,7 +30,7 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 	expect("with the record logged", false, false)
 	logAtTwo(nil)
 	expect("with the record overwritten", true, false)
-	g.SetState(g.state.Apply(&wire.Change{Record: record}, g.applied))
+	g.SetState(g.state.Apply(&wire.Change{Record: record}, g.log.applied))
 	expect("with the record applied", false, true)
 }
 
@@ -105,7 +105,7 @@ func TestDisksAreJudgedByARecordThatIsOnlyLogged(t *testing.T) {
 	if !g.enough(words, 0) {
 		t.Fatal("disks that hold all of the applied incarnations make no quorum")
 	}
-	record, at := &wire.Incarnations{}, g.applied
+	record, at := &wire.Incarnations{}, g.log.applied
 	record.Set(2, logged)
 	record.Set(3, logged)
 	entry := wire.EncodeAfter(changeTag, &wire.Change{Record: record})
@@ -130,7 +130,7 @@ func TestOldDiskMakesNoQuorumBesideAVoterThatIsGone(t *testing.T) {
 func TestStoreIsToldOfItsOwnRecordAsThatIsLogged(t *testing.T) {
 	for _, own := range []bool{false, true} {
 		g, _ := ofThree(t)
-		told, record, at := false, &wire.Incarnations{}, g.applied
+		told, record, at := false, &wire.Incarnations{}, g.log.applied
 		g.env.Incarnation, g.env.OnRecord = 77, func() { told = true }
 		if record.Set(3, 78); own {
 			record.Set(g.id, 77)

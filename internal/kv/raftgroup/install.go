@@ -20,17 +20,17 @@ func (g *Group) WantsSnapshot(h *wire.SnapshotHeader) error {
 		return errors.New("the replica has halted")
 	case g.run == nil:
 		return fmt.Errorf("the replica is %s, and not running", g.phase)
-	case h.Term < g.meta.Term || h.Term == g.meta.Term && g.Leads():
+	case h.Term < g.log.meta.Term || h.Term == g.log.meta.Term && g.Leads():
 		return errors.New("its sender no longer leads")
 	case !g.env.TakesData(h.Pressing):
 		return errors.New("the disk is full")
-	case g.holds(at):
+	case g.log.holds(at):
 		g.LearnCommitted(at)
 		return errors.New("the log already reaches that far")
 	}
 	g.noteLag()
 	for _, split := range h.RangeState.Splits {
-		if split.At.GetIndex() > g.applied.Index && g.holds(split.At) {
+		if split.At.GetIndex() > g.log.applied.Index && g.log.holds(split.At) {
 			// This store may be one of the few that can give the right half its state (R12).
 			g.LearnCommitted(split.At)
 			return errors.New("a split in the log must be applied first")
@@ -44,16 +44,14 @@ func (g *Group) WantsSnapshot(h *wire.SnapshotHeader) error {
 func (g *Group) BeginInstall(at rangestate.Position, term uint64) {
 	g.stop()
 	g.become(installing)
-	g.raiseTerm(term)
-	g.applied = at
+	g.log.beginInstall(at, term)
 }
 
 // FinishInstall is called once the new state is durable. Only now may the old log go, and with it the
 // pins that it held (R18). Call Resume once the log is durable too.
 func (g *Group) FinishInstall() {
-	g.durable, g.changes = g.applied.Index, nil
+	g.log.finishInstall()
 	g.recountMembers()
-	g.alignLog()
 }
 
 // Resume runs the group again, unless it had halted.
@@ -76,7 +74,7 @@ func (g *Group) FindLeader() {
 
 // AcknowledgeSnapshot tells the sender of an installed snapshot how far the log now reaches.
 func (g *Group) AcknowledgeSnapshot(h *wire.SnapshotHeader) {
-	if store := g.memberStore(h.From); store != 0 && g.run != nil && g.meta.Term == h.Term {
+	if store := g.memberStore(h.From); store != 0 && g.run != nil && g.log.meta.Term == h.Term {
 		g.answer(Sender{Store: store, Boot: h.FromBoot}, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: h.From, Term: h.Term, Index: h.Progress.Index})
 	}
 }

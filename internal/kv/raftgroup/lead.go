@@ -83,13 +83,13 @@ type follower struct {
 
 // beginLeading appends an entry, since only one of its own term lets a leader commit.
 func (g *Group) beginLeading() {
-	first := g.log.LastIndex() + 1
+	first := g.log.lastIndex() + 1
 	g.leader = &leader{since: g.clock.Now(), firstIndex: first, hurry: first}
 	g.leader.followers = g.leader.listRoom[:0]
-	g.appendToLog(first, g.meta.Term, g.firstEntry())
+	g.appendToLog(first, g.log.meta.Term, g.firstEntry())
 	g.owner.Elected()
 	g.env.Counters.Elections.Add(1)
-	g.logger().Debug("leading", "term", g.meta.Term)
+	g.logger().Debug("leading", "term", g.log.meta.Term)
 	g.trackMembers()
 }
 
@@ -99,7 +99,7 @@ func (g *Group) trackMembers() {
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return desc.Replica(f.replica) == nil })
 	for _, m := range desc.Members {
 		if m.Replica != g.id && l.follower(m.Replica) == nil {
-			*l.addFollower() = follower{replica: m.Replica, store: m.Store, flow: flow{next: g.log.LastIndex()}, advancedAt: g.clock.Now()}
+			*l.addFollower() = follower{replica: m.Replica, store: m.Store, flow: flow{next: g.log.lastIndex()}, advancedAt: g.clock.Now()}
 		}
 	}
 	if !g.isVoter(l.transferee) {
@@ -185,7 +185,7 @@ func (g *Group) tickFollowers() {
 	}
 	l.checkAt, l.keptUntold = 0, false
 	g.Truncate()
-	last := g.log.LastIndex()
+	last := g.log.lastIndex()
 	for _, f := range l.followers {
 		// One that has restarted may have lost what it matched, and may not know of the range.
 		behind := f.match < last || !f.flowing
@@ -199,7 +199,7 @@ func (g *Group) tickFollowers() {
 			}
 		}
 		f.checkedMatch, f.checkedLast = f.match, last
-		if l.awaitsReplay && f.match < g.applied.Index && g.meta.Commit < last && g.Needs(f.store) {
+		if l.awaitsReplay && f.match < g.log.applied.Index && g.log.meta.Commit < last && g.Needs(f.store) {
 			g.host.HurryReplay()
 		}
 		g.notify(f)
@@ -241,23 +241,23 @@ func (g *Group) heartbeat(replica uint64) {
 }
 
 func (g *Group) notify(f *follower) {
-	if min(f.match, g.meta.Commit) > f.told || f.flowing && g.kept > f.toldKept {
+	if min(f.match, g.log.meta.Commit) > f.told || f.flowing && g.log.kept > f.toldKept {
 		g.send(g.commitNotice(f))
 	}
 }
 
 func (g *Group) commitNotice(f *follower) *wire.Message {
-	f.told, f.toldKept = min(f.match, g.meta.Commit), g.kept
-	return &wire.Message{Kind: wire.Message_NOTICE, To: f.replica, Term: g.meta.Term, Commit: f.told, Kept: f.toldKept, ToIncarnation: f.incarnation}
+	f.told, f.toldKept = min(f.match, g.log.meta.Commit), g.log.kept
+	return &wire.Message{Kind: wire.Message_NOTICE, To: f.replica, Term: g.log.meta.Term, Commit: f.told, Kept: f.toldKept, ToIncarnation: f.incarnation}
 }
 
 // HurryNotices sends commit notices without delay, until the followers know that everything
 // proposed so far is committed.
 func (g *Group) HurryNotices() {
 	l := g.leader
-	l.hurry = g.log.LastIndex()
+	l.hurry = g.log.lastIndex()
 	for _, f := range l.followers {
-		if f.told < min(f.match, g.meta.Commit) {
+		if f.told < min(f.match, g.log.meta.Commit) {
 			g.notify(f)
 		}
 	}

@@ -55,7 +55,7 @@ func newTwins(t *testing.T, random *rand.Rand, members []*seampb.Member, terms [
 		}
 	}
 	g.SetState(state)
-	g.promise(term, 0)
+	g.log.promise(term, 0)
 
 	storage := raft.NewMemoryStorage()
 	_ = storage.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &origin.Index, Term: &origin.Term, ConfState: conf}})
@@ -105,10 +105,10 @@ func (w *twins) step(m *wire.Message) {
 // agree compares what both must keep on disk, but for the log.
 func (w *twins) agree(after any) {
 	w.Helper()
-	status, meta := w.library.BasicStatus(), w.g.meta
+	status, meta := w.library.BasicStatus(), w.g.log.meta
 	got, commit := fmt.Sprint(meta.Term, meta.Vote, meta.Commit, w.g.Leads()), status.GetCommit()
-	if status.RaftState == raft.StateLeader && commit > w.g.stable { // the library does not wait for a leader's own disk
-		if commit = w.g.stable; commit <= w.inherited {
+	if status.RaftState == raft.StateLeader && commit > w.g.log.stable { // the library does not wait for a leader's own disk
+		if commit = w.g.log.stable; commit <= w.inherited {
 			commit = rangestate.Origin.Index
 		}
 	}
@@ -133,8 +133,8 @@ func (w *twins) agreeOnAnswers(after any) {
 	}
 	w.host.sent = nil
 	last, _ := w.storage.LastIndex()
-	for index := rangestate.Origin.Index; index <= max(last, w.g.log.LastIndex()); index++ {
-		ours, _ := w.g.log.Term(index)
+	for index := rangestate.Origin.Index; index <= max(last, w.g.log.lastIndex()); index++ {
+		ours, _ := w.g.log.term(index)
 		theirs, _ := w.storage.Term(index)
 		got, want = append(got, fmt.Sprint(ours)), append(want, fmt.Sprint(theirs))
 	}
@@ -201,7 +201,7 @@ func TestFollowerAgreesWithTheLibrary(t *testing.T) {
 			case 0:
 				m.Kind, m.From = wire.Message_PRE_VOTE, 2+w.Uint64N(2)
 			case 1:
-				if m.Kind, m.From = wire.Message_VOTE, 2+w.Uint64N(2); m.Term == w.g.meta.Term && m.From == w.g.meta.Vote {
+				if m.Kind, m.From = wire.Message_VOTE, 2+w.Uint64N(2); m.Term == w.g.log.meta.Term && m.From == w.g.log.meta.Vote {
 					continue // the library would grant it again, which R19 forbids
 				}
 			default:
@@ -209,7 +209,7 @@ func TestFollowerAgreesWithTheLibrary(t *testing.T) {
 				for end := n + w.IntN(4); n < min(end, len(terms)) && (m.Entries == nil || terms[n] == m.EntriesTerm); n++ {
 					m.Entries, m.EntriesTerm = append(m.Entries, nil), terms[n]
 				}
-				if m.Term < w.g.meta.Term { // the library answers an old leader only with pre-votes on
+				if m.Term < w.g.log.meta.Term { // the library answers an old leader only with pre-votes on
 					w.step(m)
 					w.host.sync(math.MaxInt)
 					w.host.sent = nil
@@ -244,7 +244,7 @@ func TestLeaderAgreesWithTheLibrary(t *testing.T) {
 		for step := range 60 {
 			m := &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 1 + w.Uint64N(uint64(len(members))), Term: h.term(3)}
 			if w.g.Leads() {
-				m.Kind, m.Index = wire.Message_APPEND_RESPONSE, w.g.log.LastIndex()-w.Uint64N(3)
+				m.Kind, m.Index = wire.Message_APPEND_RESPONSE, w.g.log.lastIndex()-w.Uint64N(3)
 			}
 			switch {
 			case w.g.Leads() && w.IntN(4) == 0:
@@ -254,7 +254,7 @@ func TestLeaderAgreesWithTheLibrary(t *testing.T) {
 				w.step(m)
 			default: // its own word is given when its log is durable
 				w.host.sync(1)
-				m.Index = w.g.stable
+				m.Index = w.g.log.stable
 				w.stepLibrary(m)
 			}
 			w.agree(fmt.Sprintf("seed %d, step %d: {%v}", seed, step, m))

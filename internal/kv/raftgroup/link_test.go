@@ -34,11 +34,11 @@ func elect(g *Group, host *idle, n uint64) {
 	g.seekVotes()
 	host.sync(math.MaxInt)
 	for from := uint64(2); from <= n; from++ {
-		hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: from, Term: g.meta.Term})
+		hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: from, Term: g.log.meta.Term})
 	}
 	host.sync(math.MaxInt)
 	for from := uint64(2); from <= n; from++ {
-		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: from, Term: g.meta.Term, Index: g.log.LastIndex()})
+		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: from, Term: g.log.meta.Term, Index: g.log.lastIndex()})
 	}
 	g.leader.hurry, g.leader.checkAt = 0, 0
 }
@@ -71,8 +71,8 @@ func TestNumberSaysNothingOfThoseBeforeIt(t *testing.T) {
 	b, _ := leaderOf(t, 3, host)
 	lost, _ := write(a, host)
 	taken, number := write(b, host)
-	if host.Link(2, 0).Step(&wire.Frame{Acked: []uint64{number, 1}}); a.meta.Commit >= lost || b.meta.Commit != taken {
-		t.Fatalf("one range has committed %d of %d, and the one that was answered %d of %d", a.meta.Commit, lost, b.meta.Commit, taken)
+	if host.Link(2, 0).Step(&wire.Frame{Acked: []uint64{number, 1}}); a.log.meta.Commit >= lost || b.log.meta.Commit != taken {
+		t.Fatalf("one range has committed %d of %d, and the one that was answered %d of %d", a.log.meta.Commit, lost, b.log.meta.Commit, taken)
 	}
 	if f := flushed(host, host.Link(2, 0), followerCheck); !slices.Equal(f.Committed, []uint64{number, 1}) || a.leader.checkAt == 0 || b.leader.checkAt != 0 {
 		t.Errorf("the notices are %v, and the ranges are next looked at after %v and %v", f.Committed, a.leader.checkAt, b.leader.checkAt)
@@ -89,7 +89,7 @@ func TestNumberOfAnEarlierTermCommitsNothing(t *testing.T) {
 	if again, _ := write(g, host); again != index {
 		t.Fatalf("entry %d does not replace %d", again, index)
 	}
-	if host.Link(2, 0).Step(&wire.Frame{Acked: []uint64{number, 1}}); g.meta.Commit == index {
+	if host.Link(2, 0).Step(&wire.Frame{Acked: []uint64{number, 1}}); g.log.meta.Commit == index {
 		t.Error("an acknowledgement of the replaced entry has committed its replacement")
 	}
 }
@@ -99,7 +99,7 @@ func TestNumberOfAnEarlierLinkCommitsNothing(t *testing.T) {
 	_, number := write(g, host)
 	delete(host.links, 2)
 	index, _ := write(g, host)
-	if host.Link(2, 0).Step(&wire.Frame{Acked: []uint64{number, 1}}); g.meta.Commit == index {
+	if host.Link(2, 0).Step(&wire.Frame{Acked: []uint64{number, 1}}); g.log.meta.Commit == index {
 		t.Error("an answer to the old link has committed an entry that the new one sent")
 	}
 }
@@ -123,7 +123,7 @@ func TestSlowAcknowledgementStillCounts(t *testing.T) {
 	index, number := write(g, host)
 	l := host.Link(2, 0)
 	flushed(host, l, answerWait-time.Second)
-	if l.Step(&wire.Frame{Acked: []uint64{number, 1}}); g.meta.Commit != index {
+	if l.Step(&wire.Frame{Acked: []uint64{number, 1}}); g.log.meta.Commit != index {
 		t.Error("it is not committed")
 	}
 	write(g, host)
@@ -134,35 +134,35 @@ func TestSlowAcknowledgementStillCounts(t *testing.T) {
 
 // numbered has a follower hear one append of replica 2.
 func numbered(g *Group, number uint64, entries ...[]byte) {
-	last := g.lastEntry()
+	last := g.log.lastEntry()
 	hear(g, &wire.Message{From: 2, Term: 5, Index: last.Index, LogTerm: last.Term, EntriesTerm: 5, Entries: entries, Number: number})
 }
 
 func TestAppendThatIsCutShortIsAnsweredByAMessage(t *testing.T) {
 	g, host := ofThree(t)
 	numbered(g, 7, nil, []byte{99})
-	if f := flushed(host, host.Link(2, 0), 0); len(f.Acked) > 0 || len(host.sent) != 1 || host.sent[0].Index != g.applied.Index+1 {
+	if f := flushed(host, host.Link(2, 0), 0); len(f.Acked) > 0 || len(host.sent) != 1 || host.sent[0].Index != g.log.applied.Index+1 {
 		t.Errorf("it acknowledges %v, and says %v", f.Acked, host.sent)
 	}
 }
 
 func TestNoticeCommitsOnlyItsOwnAppend(t *testing.T) {
 	g, host := ofThree(t)
-	origin, l := g.applied.Index, host.Link(2, 0)
+	origin, l := g.log.applied.Index, host.Link(2, 0)
 	for _, number := range []uint64{7, 8, 10} {
 		numbered(g, number, nil)
 	}
 	if f := flushed(host, l, 0); !slices.Equal(f.Acked, []uint64{7, 2, 10, 1}) || len(host.sent) > 0 {
 		t.Fatalf("it acknowledges %v, and says %v", f.Acked, host.sent)
 	}
-	if l.Step(&wire.Frame{Committed: []uint64{6, 2, 9, 1, 11, math.MaxUint64}}); g.meta.Commit != origin+1 {
-		t.Errorf("it has committed %d entries", g.meta.Commit-origin)
+	if l.Step(&wire.Frame{Committed: []uint64{6, 2, 9, 1, 11, math.MaxUint64}}); g.log.meta.Commit != origin+1 {
+		t.Errorf("it has committed %d entries", g.log.meta.Commit-origin)
 	}
 }
 
 func TestEntryThatIsReplacedAndComesBackIsNotDurableByItsFirstSync(t *testing.T) {
 	g, host := ofThree(t)
-	at := g.applied
+	at := g.log.applied
 	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{nil}})
 	hear(g, &wire.Message{From: 3, Term: 6, Index: at.Index, LogTerm: at.Term, EntriesTerm: 6, Entries: [][]byte{nil}})
 	hear(g, &wire.Message{From: 2, Term: 7, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{nil}, Commit: at.Index + 1})

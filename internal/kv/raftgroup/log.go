@@ -1,236 +1,135 @@
 package raftgroup
 
 import (
-	"fmt"
-	"iter"
 	"math"
-	"slices"
+	"sort"
+	"sync/atomic"
 
-	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/kv/rangestate"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
-// Create begins the log of an uninitialized replica.
-func (g *Group) Create(id uint64, intro *wire.Introduction) {
-	g.id, g.meta = id, raftlog.Meta{Replica: id, Start: intro.Start, Generation: intro.Generation}
-	g.saveMeta()
+// Log is one replica's copy of its range's log, with its term and its vote, and how far the log is committed, synced and applied.
+// It knows nothing of the other replicas. While Raft runs, its indexes stand in this order:
+//
+//	firstIndex-1 <= durable <= applied <= stable <= lastIndex
+//	                           applied <= meta.Commit
+//
+// So an entry is applied only once it is committed and synced here (R34), and is dropped only once the engine no longer needs it (R17).
+type Log struct {
+	shared
+	*wiring
+	entries *raftlog.Range
+	// meta has the term, the vote and the commit index.
+	meta raftlog.Meta
+	// stable is the index up to which the log is synced.
+	stable uint64
+	// applied is the last entry taken. durable is the index up to which its effects would survive a power cut.
+	applied rangestate.Position
+	durable uint64
+	// kept is the index up to which the leader says that nobody needs the log.
+	kept uint64
+	// changes are the structural entries after applied.
+	changes []loggedChange
+	// takenBytes is what the entries taken in this turn weigh.
+	takenBytes int
+	// mark is where the applied position is left for the next process, or nil.
+	mark *atomic.Uint64
+	// endTerm and endIndex are where the log ends, for operators' commands.
+	endTerm, endIndex atomic.Uint64
+	// runs counts the times that Raft has started. cuts counts those too, and the times that the log has lost its tail.
+	runs, cuts uint32
+	// open is set while Raft runs, and commitOwed while the host owes a call of SaveCommit.
+	open, commitOwed bool
 }
 
-// LoadUninitialized takes up the log of a replica that has no state.
-func (g *Group) LoadUninitialized() error {
-	if g.log.LastIndex() > 0 {
-		return fmt.Errorf("%w: range %d has a log but no state", storeenv.ErrCorrupt, g.rangeID)
-	}
-	g.meta = g.log.Meta()
-	g.id = g.meta.Replica
-	return nil
+// shared is what a read uses of a log, on any goroutine.
+type shared struct {
+	// committed is the commit index. It is stored before any message reveals it.
+	committed atomic.Uint64
+	// promised is the term. It is stored before any vote is sent.
+	promised atomic.Uint64
 }
 
-// Load takes up the log after the replica's durable state, which is the authority (R18).
-// It finds the changes in the log's tail, and with them R9's pins.
-func (g *Group) Load(applied rangestate.Position) error {
-	desc := g.desc()
-	g.meta = g.log.Meta()
-	if m := desc.OnStore(g.env.Store); m != nil && m.Replica != g.meta.Replica {
-		g.meta = raftlog.Meta{Replica: m.Replica, Start: desc.Start, Generation: desc.Generation}
-		g.host.LogBatch().Reset(g.log, 0, 0)
-	}
-	g.id, g.applied, g.durable, g.reloaded = g.meta.Replica, applied, applied.Index, true
-	if g.id == 0 || applied.Index == 0 || applied.Index+1 < g.log.FirstIndex() {
-		return fmt.Errorf("%w: range %d has applied %d, but its log starts at %d",
-			storeenv.ErrCorrupt, g.rangeID, applied.Index, g.log.FirstIndex())
-	}
-	if g.hasEntry(applied.Index, applied.Term) {
-		g.recallApplied()
-	}
-	g.alignLog()
-	return g.visitUnapplied(func(at rangestate.Position, entry []byte) bool {
-		g.noteAppended(at.Index, at.Term, [][]byte{entry})
-		return true
-	})
+// noPromise is the term of a replica that confirms no leader's reads.
+const noPromise = math.MaxUint64
+
+func (l *Log) firstIndex() uint64 { return l.entries.FirstIndex() }
+func (l *Log) lastIndex() uint64  { return l.entries.LastIndex() }
+
+// term returns that of an entry from firstIndex-1 to lastIndex, and false for any other.
+func (l *Log) term(index uint64) (term uint64, ok bool) { return l.entries.Term(index) }
+
+func (l *Log) lastEntry() *wire.Position {
+	last := l.lastIndex()
+	term, _ := l.term(last)
+	return &wire.Position{Index: last, Term: term}
 }
 
-// alignLog makes the log go on from the applied state, which must be durable.
-func (g *Group) alignLog() {
-	if !g.hasEntry(g.applied.Index, g.applied.Term) {
-		g.host.LogBatch().Reset(g.log, g.applied.Index, g.applied.Term)
-	}
-	g.meta.Commit = max(g.meta.Commit, g.applied.Index)
-	g.committed.Store(g.meta.Commit)
-	last := g.lastEntry()
-	g.setLogEnd(last.Term, last.Index)
-	g.raiseTerm(g.applied.Term)
-	g.saveMeta()
+func (l *Log) hasEntry(index, term uint64) bool {
+	held, ok := l.term(index)
+	return ok && held == term
 }
 
-func (g *Group) raiseTerm(term uint64) {
-	if term > g.meta.Term {
-		g.meta.Term, g.meta.Vote = term, 0
-	}
+// holds reports whether the log has the entry, or has applied past it.
+func (l *Log) holds(at *wire.Position) bool {
+	return at.Index <= l.meta.Commit || l.hasEntry(at.Index, at.Term)
 }
 
-func (g *Group) saveMeta() { g.host.LogBatch().SetMeta(g.log, g.meta) }
-
-// DropLog deletes a destroyed group's log. The replica's tombstone must be durable (R18).
-func (g *Group) DropLog() { g.host.LogBatch().Drop(g.log) }
+// lastUpToTerm returns the last entry up to an index whose term is no later than the given
+// one. No entry after it can match a log that has that term at the index. Where the
+// log is truncated it returns an index before its start, and term 0.
+func (l *Log) lastUpToTerm(index, term uint64) (lastIndex, lastTerm uint64) {
+	lastIndex = index - uint64(sort.Search(int(index), func(back int) bool {
+		held, _ := l.term(index - uint64(back))
+		return held <= term
+	}))
+	lastTerm, _ = l.term(lastIndex)
+	return lastIndex, lastTerm
+}
 
 // read appends entries to dst, as raftlog does. If the disk fails it stops the store, and returns none.
-func (g *Group) read(dst [][]byte, lo, hi, maxSize uint64) [][]byte {
-	entries, err := g.log.Entries(dst, lo, hi, maxSize)
+func (l *Log) read(dst [][]byte, lo, hi, maxSize uint64) [][]byte {
+	entries, err := l.entries.Entries(dst, lo, hi, maxSize)
 	if err != nil {
-		g.host.Fail(err)
+		l.host.Fail(err)
 	}
 	return entries
 }
 
-func (g *Group) visitUnapplied(visit func(at rangestate.Position, entry []byte) bool) error {
-	first, last := g.applied.Index+1, g.log.LastIndex()
-	if first > last {
-		return nil
-	}
-	entries, err := g.log.Entries(nil, first, last+1, math.MaxUint64)
-	for i, entry := range entries {
-		at := rangestate.Position{Index: first + uint64(i)}
-		if at.Term, _ = g.log.Term(at.Index); !visit(at, entry) {
-			break
-		}
-	}
-	return err
-}
+// StartKey returns the range's first key, which even an uninitialized replica knows.
+func (l *Log) StartKey() []byte { return l.meta.Start }
 
-// Unapplied returns the rest of the log, committed or not, up to any entry that cannot be decoded.
-func (g *Group) Unapplied() (entries []Entry, err error) {
-	err = g.visitUnapplied(func(at rangestate.Position, entry []byte) bool {
-		change, undecodable := ChangeIn(entry)
-		if undecodable == nil {
-			entries = append(entries, newEntry(at, entry, change))
-		}
-		return undecodable == nil
-	})
-	return entries, err
-}
+// End may be called from anywhere. It is exact only while the log stands still.
+func (l *Log) End() (term, index uint64) { return l.endTerm.Load(), l.endIndex.Load() }
 
-// loggedChange is a change that is in the log and not yet applied.
-type loggedChange struct {
-	index uint64
-	*wire.Change
-}
-
-// LoggedChanges yields the changes that are in the log and not yet applied.
-func (g *Group) LoggedChanges() iter.Seq[*wire.Change] {
-	return func(yield func(*wire.Change) bool) {
-		for i := 0; i < len(g.changes) && yield(g.changes[i].Change); i++ {
-		}
+func (l *Log) setEnd(term, index uint64) {
+	if l.endIndex.Store(index); l.endTerm.Load() != term {
+		l.endTerm.Store(term)
 	}
 }
 
-// HasLoggedChanges reports whether LoggedChanges would yield any.
-func (g *Group) HasLoggedChanges() bool { return len(g.changes) > 0 }
-
-// LoggedMemberChanges counts the changes of members that are in the log and not yet applied.
-func (g *Group) LoggedMemberChanges() (n uint32) {
-	for _, c := range g.changes {
-		if c.GetMembers() != nil {
-			n++
-		}
+// promise sets the term and the vote. The messages that rely on them wait for the log (R34).
+func (l *Log) promise(term, vote uint64) {
+	if invariant.Thorough {
+		l.assert(term > l.meta.Term || term == l.meta.Term && l.meta.Vote == 0, "a term or a vote is taken back")
 	}
-	return n
+	l.meta.Term, l.meta.Vote = term, vote
+	l.promised.Store(term)
+	l.saveMeta()
 }
 
-// LoggedRange returns the descriptor that the changes in the log would leave.
-func (g *Group) LoggedRange() *seampb.Descriptor {
-	state, changes := g.followed()
-	for _, c := range changes {
-		term, _ := g.log.Term(c.index)
-		state = state.Apply(c.Change, rangestate.Position{Index: c.index, Term: term})
-	}
-	return state.GetRange()
+// ConfirmsTerm answers a leader's ReadIndex (R2): it reports whether the replica has so far
+// voted in no term after the given one. It may be called from anywhere.
+func (l *Log) ConfirmsTerm(term uint64) bool { return l.promised.Load() <= term }
+
+// Promised returns the latest term in which the replica may have voted, or false if it
+// takes no part in its range. It may be called from anywhere.
+func (l *Log) Promised() (term uint64, ok bool) {
+	term = l.promised.Load()
+	return term, term != noPromise
 }
 
-// noteAppended keeps g.changes in step with the log, whose tail entries replace. It
-// reports whether that may have changed whose words count.
-func (g *Group) noteAppended(first, term uint64, entries [][]byte) (recounted bool) {
-	g.setLogEnd(term, first+uint64(len(entries))-1)
-	isRecord := func(c loggedChange) bool { return c.index >= first && c.Record != nil }
-	replaced := slices.ContainsFunc(g.changes, isRecord)
-	g.changes = slices.DeleteFunc(g.changes, func(c loggedChange) bool { return c.index >= first })
-	for i, entry := range entries {
-		change, err := ChangeIn(entry)
-		if index := first + uint64(i); err != nil {
-			g.Halt(index, err)
-		} else if change != nil {
-			g.changes = append(g.changes, loggedChange{index, change})
-		}
-	}
-	if recounted = replaced || slices.ContainsFunc(g.changes, isRecord); recounted {
-		g.recountMembers()
-	}
-	return recounted
-}
-
-// holds reports whether the log has the entry, or has applied past it.
-func (g *Group) holds(at *wire.Position) bool {
-	return at.Index <= g.meta.Commit || g.hasEntry(at.Index, at.Term)
-}
-
-func (g *Group) lastEntry() *wire.Position {
-	last := g.log.LastIndex()
-	term, _ := g.log.Term(last)
-	return &wire.Position{Index: last, Term: term}
-}
-
-// Durable is the index up to which the applied state would survive a power cut.
-func (g *Group) Durable() uint64 { return g.durable }
-
-// MadeDurable raises Durable.
-func (g *Group) MadeDurable(index uint64) { g.durable = max(g.durable, index) }
-
-// raiseKept has a leader work out how much of the log every replica has.
-func (g *Group) raiseKept() {
-	kept := g.meta.Commit
-	for _, f := range g.leader.followers {
-		kept = min(kept, f.match)
-	}
-	g.kept = max(g.kept, kept)
-}
-
-// owesInVain reports whether room is getting short, and the replica that lags needs a snapshot whatever is kept.
-// Such a log goes first, so that other ranges need none.
-func (g *Group) owesInVain() bool {
-	return g.kept > 0 && g.kept+1 < g.log.FirstIndex() && g.gettingShort()
-}
-
-// Truncate drops the entries that are durably applied here (R17), and that
-// every replica has or that are more than a lagging one is owed.
-func (g *Group) Truncate() {
-	if g.run == nil {
-		return
-	}
-	if g.leader != nil {
-		g.raiseKept()
-	}
-	if g.durable < g.log.FirstIndex() {
-		return
-	}
-	index, roomy := g.durable, g.roomy()
-	if g.leader != nil {
-		for _, f := range g.leader.followers {
-			if after, held := g.heldAfter(f); held {
-				index = min(index, after)
-			}
-		}
-	}
-	if roomy && !g.owesInVain() {
-		owed := min(g.applied.Index, uint64(g.env.Settings().LogMaxEntries))
-		if g.state.GetDisputed() { // it logs little, and a party may be sent no snapshot (R22)
-			owed = g.applied.Index
-		}
-		index = min(index, max(g.kept, g.applied.Index-owed))
-	}
-	if index >= g.log.FirstIndex() {
-		g.log.Truncate(index)
-	}
-}
+func (l *Log) saveMeta() { l.host.LogBatch().SetMeta(l.entries, l.meta) }

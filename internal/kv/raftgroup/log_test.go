@@ -13,35 +13,35 @@ import (
 func TestLogIsHeldForASlowSnapshotOnlyWithinItsBudget(t *testing.T) {
 	g, host := runningGroup(t)
 	const last, snapshot = 100, 20
-	for index := g.log.LastIndex() + 1; index <= last; index++ {
-		host.batch.Append(g.log, index, g.applied.Term, []byte{writesTag})
+	for index := g.log.lastIndex() + 1; index <= last; index++ {
+		host.batch.Append(g.log.entries, index, g.log.applied.Term, []byte{writesTag})
 	}
 	g.env.Log.Write(host.batch, nil)
-	g.applied.Index, g.durable, g.env.Settings().LogMaxEntries = last, last, 4
+	g.log.applied.Index, g.log.durable, g.env.Settings().LogMaxEntries = last, last, 4
 	overdue := catchUp{offered: true, logHold: logHold{hold: snapshot, holdUntil: host.Now() - time.Millisecond}}
 	g.leader = &leader{followers: []*follower{{catchUp: overdue}}}
 
-	if g.Truncate(); g.log.FirstIndex() != snapshot+1 {
-		t.Errorf("within the budget, the log starts at %d", g.log.FirstIndex())
+	if g.Truncate(); g.log.firstIndex() != snapshot+1 {
+		t.Errorf("within the budget, the log starts at %d", g.log.firstIndex())
 	}
 	g.env.Settings().LogMaxBytes = 0
-	if g.Truncate(); g.log.FirstIndex() != last+1 {
-		t.Errorf("over the budget, the log starts at %d", g.log.FirstIndex())
+	if g.Truncate(); g.log.firstIndex() != last+1 {
+		t.Errorf("over the budget, the log starts at %d", g.log.firstIndex())
 	}
 }
 
 func TestLogKeepsWhatIsNotDurablyApplied(t *testing.T) {
 	g, host := runningGroup(t)
 	const last = 100
-	for index := g.log.LastIndex() + 1; index <= last; index++ {
-		host.batch.Append(g.log, index, g.applied.Term, []byte{writesTag})
+	for index := g.log.lastIndex() + 1; index <= last; index++ {
+		host.batch.Append(g.log.entries, index, g.log.applied.Term, []byte{writesTag})
 	}
 	g.env.Log.Write(host.batch, nil)
-	g.applied.Index, g.env.Settings().LogMaxBytes = last, 0
-	for _, durable := range []uint64{g.durable, last / 2, last} {
-		g.MadeDurable(durable)
-		if g.Truncate(); g.log.FirstIndex() != durable+1 {
-			t.Errorf("with %d durable, the log starts at %d", durable, g.log.FirstIndex())
+	g.log.applied.Index, g.env.Settings().LogMaxBytes = last, 0
+	for _, durable := range []uint64{g.log.durable, last / 2, last} {
+		g.log.MadeDurable(durable)
+		if g.Truncate(); g.log.firstIndex() != durable+1 {
+			t.Errorf("with %d durable, the log starts at %d", durable, g.log.firstIndex())
 		}
 	}
 }
@@ -52,15 +52,15 @@ func TestFollowerThatIsBehindInApplyingTakesNoMoreEntries(t *testing.T) {
 	large := make([]byte, memory.PlanFor(g.env.Settings().NodeMemory).Unapplied+1)
 	large[0] = writesTag
 	takes := func(entry ...byte) bool {
-		last := g.log.LastIndex()
+		last := g.log.lastIndex()
 		numbered(g, 0, entry)
 		g.env.Log.Write(host.batch, nil)
-		return g.log.LastIndex() > last
+		return g.log.lastIndex() > last
 	}
 	if !takes(large...) || !takes(writesTag) {
 		t.Fatal("it refuses entries, though it has none that it could apply")
 	}
-	if g.meta.Commit = g.log.LastIndex(); takes(writesTag) {
+	if g.log.meta.Commit = g.log.lastIndex(); takes(writesTag) {
 		t.Error("it takes more")
 	}
 }
@@ -69,15 +69,15 @@ func TestLogThatServesNobodyGoesFirst(t *testing.T) {
 	const last, first = 100, 21
 	for match, want := range map[uint64]uint64{first - 1: first, first - 2: last + 1} {
 		g, host := runningGroup(t)
-		for index := g.log.LastIndex() + 1; index <= last; index++ {
-			host.batch.Append(g.log, index, g.applied.Term, []byte{writesTag})
+		for index := g.log.lastIndex() + 1; index <= last; index++ {
+			host.batch.Append(g.log.entries, index, g.log.applied.Term, []byte{writesTag})
 		}
 		g.env.Log.Write(host.batch, nil)
-		g.log.Truncate(first - 1)
-		g.applied.Index, g.durable, g.meta.Commit, g.env.Settings().LogMaxBytes = last, last, last, 3*g.env.Log.LiveBytes()
+		g.log.entries.Truncate(first - 1)
+		g.log.applied.Index, g.log.durable, g.log.meta.Commit, g.env.Settings().LogMaxBytes = last, last, last, 3*g.env.Log.LiveBytes()
 		g.leader = &leader{followers: []*follower{{flow: flow{match: match}}}}
-		if g.Truncate(); g.log.FirstIndex() != want {
-			t.Errorf("for a follower at %d, the log starts at %d", match, g.log.FirstIndex())
+		if g.Truncate(); g.log.firstIndex() != want {
+			t.Errorf("for a follower at %d, the log starts at %d", match, g.log.firstIndex())
 		}
 	}
 }
@@ -86,7 +86,7 @@ func TestLogThatServesNobodyGoesFirst(t *testing.T) {
 func TestLoadResetsALogThatAnInstallLeftBehind(t *testing.T) {
 	for name, ahead := range map[string]uint64{"ends before the state": 10, "has another entry in its place": 1} {
 		old, host := ofThree(t)
-		at := old.applied
+		at := old.log.applied
 		hear(old, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{nil, nil}})
 		host.sync(math.MaxInt)
 
@@ -96,8 +96,8 @@ func TestLoadResetsALogThatAnInstallLeftBehind(t *testing.T) {
 		if err := g.Load(installed); err != nil {
 			t.Fatal(err)
 		}
-		if last := g.lastEntry(); last.Index != installed.Index || last.Term != installed.Term || g.meta.Term != installed.Term {
-			t.Errorf("a log that %s now ends at %v, in term %d", name, last, g.meta.Term)
+		if last := g.log.lastEntry(); last.Index != installed.Index || last.Term != installed.Term || g.log.meta.Term != installed.Term {
+			t.Errorf("a log that %s now ends at %v, in term %d", name, last, g.log.meta.Term)
 		}
 	}
 }
@@ -105,7 +105,7 @@ func TestLoadResetsALogThatAnInstallLeftBehind(t *testing.T) {
 func TestReplicaTellsTheMembersThatItHasLogged(t *testing.T) {
 	g, _ := ofThree(t)
 	change := &wire.Change{Generation: g.desc().Generation, Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 9}}
-	hear(g, &wire.Message{From: 2, Term: 5, Index: g.applied.Index, LogTerm: g.applied.Term, EntriesTerm: 5, Entries: [][]byte{wire.EncodeAfter(changeTag, change)}})
+	hear(g, &wire.Message{From: 2, Term: 5, Index: g.log.applied.Index, LogTerm: g.log.applied.Term, EntriesTerm: 5, Entries: [][]byte{wire.EncodeAfter(changeTag, change)}})
 	if g.desc().OnStore(9) != nil || g.LoggedRange().OnStore(9) == nil {
 		t.Errorf("it has applied %v, and logged %v", g.desc(), g.LoggedRange())
 	}

@@ -68,10 +68,10 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 	}
 	switch m.Kind {
 	case wire.Message_APPEND, wire.Message_HEARTBEAT:
-		if m.Term >= g.meta.Term {
+		if m.Term >= g.log.meta.Term {
 			g.stepFromLeader(from, m)
 		} else { // the answer deposes the sender
-			g.answer(from, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: m.From, Term: g.meta.Term})
+			g.answer(from, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: m.From, Term: g.log.meta.Term})
 		}
 	case wire.Message_NOTICE:
 		g.takeNotice(from, m)
@@ -104,10 +104,10 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 
 // enterTermOf moves on to a message's term, if it is later. It reports false if it is earlier.
 func (g *Group) enterTermOf(m *wire.Message) bool {
-	if m.Term > g.meta.Term {
+	if m.Term > g.log.meta.Term {
 		g.follow(m.Term, 0)
 	}
-	return m.Term == g.meta.Term
+	return m.Term == g.log.meta.Term
 }
 
 // introduce lets the receiver create its replica, if it has none yet.
@@ -125,12 +125,3 @@ func (g *Group) send(m *wire.Message) {
 		g.host.Send(store, m)
 	}
 }
-
-// answer sends a message to the process that asked for it.
-func (g *Group) answer(to Sender, m *wire.Message) {
-	m.Range, m.From = g.rangeID, g.id
-	g.host.Answer(to, m)
-}
-
-// tell sends a control message to a store's replica of the range.
-func (g *Group) tell(store uint64, c *wire.Control) { g.host.Send(store, g.env.Control(g.rangeID, c)) }

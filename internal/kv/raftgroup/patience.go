@@ -23,7 +23,7 @@ type patience struct {
 func (g *Group) holdCampaign() {
 	since := g.clock.Now()
 	g.unsyncedSteps++
-	g.afterLog(func() {
+	g.log.afterSync(func() {
 		if g.unsyncedSteps--; g.lead == 0 {
 			g.noteStep(since)
 			g.clock.WakeAt(max(g.campaignAt, g.heldUntil))

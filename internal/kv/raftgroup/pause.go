@@ -31,16 +31,16 @@ func (g *Group) Pause() { g.paused = new(pause) }
 func (g *Group) Paused() bool { return g.paused != nil }
 
 // passedOver reports whether the replica has followed its log further than it has applied it.
-func (g *Group) passedOver() bool { return g.paused != nil && g.paused.index > g.applied.Index }
+func (g *Group) passedOver() bool { return g.paused != nil && g.paused.index > g.log.applied.Index }
 
 // followed returns the state by which Raft runs, and the changes that are logged after it.
 // Unless the replica is paused, that is the applied state.
 func (g *Group) followed() (rangestate.State, []loggedChange) {
 	if !g.passedOver() {
-		return g.state, g.changes
+		return g.state, g.log.changes
 	}
-	passed := sort.Search(len(g.changes), func(i int) bool { return g.changes[i].index > g.paused.index })
-	return g.paused.state, g.changes[passed:]
+	passed := sort.Search(len(g.log.changes), func(i int) bool { return g.log.changes[i].index > g.paused.index })
+	return g.paused.state, g.log.changes[passed:]
 }
 
 // PassOver is a paused replica's turn to apply. It reports whether it has got any further.
@@ -48,19 +48,19 @@ func (g *Group) PassOver() bool {
 	if g.run == nil {
 		return false
 	}
-	p, through := g.paused, min(g.meta.Commit, g.stable)
+	p, through := g.paused, g.log.applicable()
 	if !g.passedOver() {
-		*p = pause{state: g.state, index: g.applied.Index}
+		*p = pause{state: g.state, index: g.log.applied.Index}
 	}
 	from, changed := p.index, false
-	for _, c := range g.changes {
+	for _, c := range g.log.changes {
 		if p.index < c.index && c.index <= through {
 			g.passOver(c)
 			changed = true
 		}
 	}
 	p.index = max(p.index, through)
-	g.log.Release(through)
+	g.log.entries.Release(through)
 	if changed {
 		g.Settle(true)
 	}
@@ -69,7 +69,7 @@ func (g *Group) PassOver() bool {
 
 // passOver does for a change all that Raft would do if it were applied.
 func (g *Group) passOver(c loggedChange) {
-	term, _ := g.log.Term(c.index)
+	term, _ := g.log.term(c.index)
 	old := g.paused.state
 	g.paused.state, g.paused.index = old.Apply(c.Change, rangestate.Position{Index: c.index, Term: term}), c.index
 	switch g.recountMembers(); {
@@ -89,7 +89,7 @@ func (g *Group) Latest() *seampb.Descriptor { return g.desc() }
 // Followed returns the index as of which Latest is, and the ranges that were split off by entries that were only passed over.
 func (g *Group) Followed() (index uint64, splitOff []*seampb.Descriptor) {
 	if !g.passedOver() {
-		return g.applied.Index, nil
+		return g.log.applied.Index, nil
 	}
 	return g.paused.index, g.paused.splitOff
 }
@@ -98,7 +98,7 @@ func (g *Group) Followed() (index uint64, splitOff []*seampb.Descriptor) {
 func (g *Group) giveWay() {
 	g.clock.WakeIn(CampaignRetry)
 	ready := slices.DeleteFunc(slices.Clone(g.leader.followers), func(f *follower) bool {
-		return !g.isVoter(f.replica) || f.match < g.log.LastIndex()
+		return !g.isVoter(f.replica) || f.match < g.log.lastIndex()
 	})
 	if len(ready) > 0 {
 		g.CancelTransfer()

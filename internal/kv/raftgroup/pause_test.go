@@ -17,7 +17,7 @@ func pausedInAMove(t *testing.T, from uint64) (*Group, *idle) {
 	g.Pause()
 	record := &wire.Incarnations{}
 	record.Set(newcomer, 1)
-	state, at := g.state, g.applied
+	state, at := g.state, g.log.applied
 	m := &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5}
 	for _, c := range []*wire.Change{
 		{Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 9}},

@@ -70,23 +70,7 @@ type pulse struct {
 	lead uint64
 	// leader is set while this replica leads.
 	leader *leader
-	// stable is the index up to which the log is durable.
-	stable uint64
-	// takenBytes is what the entries taken since FinishApplying weigh.
-	takenBytes int
-	// kept is the index up to which the leader says that nobody needs the log.
-	kept  uint64
-	stuck *stuckCommit
-}
-
-// afterLog calls then once all that is logged so far is durable, unless the run has ended.
-func (g *Group) afterLog(then func()) {
-	runs := g.runs
-	g.host.AfterLog(func() {
-		if g.run != nil && g.runs == runs {
-			then()
-		}
-	})
+	stuck  *stuckCommit
 }
 
 // Running reports whether Raft runs.
@@ -104,11 +88,10 @@ func (g *Group) start(campaignDelay time.Duration) {
 		return
 	}
 	g.become(running)
-	g.room = run{pulse: pulse{stable: g.log.LastIndex()}}
-	g.run, g.runs, g.cuts = &g.room, g.runs+1, g.cuts+1
+	g.room = run{}
+	g.run = &g.room
+	g.log.begin()
 	g.campaignAt = g.clock.Now() + campaignDelay
-	g.promised.Store(g.meta.Term)
-	g.committed.Store(g.meta.Commit)
 	g.owner.Publish()
 	early := g.early
 	g.early = nil
@@ -124,6 +107,7 @@ func (g *Group) stop() {
 	if g.run == nil {
 		return
 	}
+	g.log.end()
 	if g.run = nil; g.phase == halting {
 		g.become(halted)
 	} else {
@@ -156,8 +140,8 @@ func (g *Group) Halted() string { return g.haltedBy }
 
 // stayHalted is what a halted group does in place of starting a run.
 func (g *Group) stayHalted() {
-	g.saveMeta() // so that a restart gets as far
-	g.log.Release(g.log.LastIndex())
+	g.log.saveMeta() // so that a restart gets as far
+	g.log.entries.Release(g.log.lastIndex())
 	g.owner.Halted()
 	g.clock.WakeIn(haltedCheck)
 }
@@ -166,9 +150,8 @@ func (g *Group) stayHalted() {
 func (g *Group) Destroy() {
 	g.stop()
 	g.become(destroyed)
-	g.freeMark()
+	g.log.retire()
 	g.early = nil
-	g.promised.Store(noPromise)
 }
 
 // Tick does whatever is due, and reports whether it did so as the leader.

@@ -15,11 +15,11 @@ func (g *Group) Prefetch(depth int) {
 		prefetch.Value(&g.room.heardAt)
 	case g.run == nil:
 	case depth == 1:
-		prefetch.Value(g.log)
+		prefetch.Value(g.log.entries)
 		prefetch.Value(g.members)
 		prefetch.Value(g.leader)
 	case depth == 2:
-		if g.log.PrefetchEnds(); g.leader != nil && len(g.leader.followers) > len(g.leader.room) {
+		if g.log.entries.PrefetchEnds(); g.leader != nil && len(g.leader.followers) > len(g.leader.room) {
 			for _, f := range g.leader.followers {
 				prefetch.Value(f)
 			}
@@ -28,4 +28,7 @@ func (g *Group) Prefetch(depth int) {
 }
 
 // PrefetchShared fetches what other goroutines read of the group. It may be called from anywhere.
-func (g *Group) PrefetchShared() { prefetch.Value(&g.shared) }
+func (g *Group) PrefetchShared() {
+	prefetch.Value(&g.id)
+	prefetch.Value(&g.log.shared)
+}

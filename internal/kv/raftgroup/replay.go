@@ -13,8 +13,8 @@ const replayBytes = 2 << 10
 // Each follower has a fetch of its own, or one that is far behind would keep the others from theirs.
 func (g *Group) readFor(f *follower, dst [][]byte, hi uint64) [][]byte {
 	lo := f.next
-	if lo > g.applied.Index || g.log.Cached(lo) {
-		return g.read(dst, lo, hi, maxAppendBytes)
+	if lo > g.log.applied.Index || g.log.entries.Cached(lo) {
+		return g.log.read(dst, lo, hi, maxAppendBytes)
 	}
 	allowance := g.host.ReplayAllowance()
 	switch {
@@ -24,7 +24,7 @@ func (g *Group) readFor(f *follower, dst [][]byte, hi uint64) [][]byte {
 		g.awaitReplay()
 		return nil
 	case f.fetched == lo: // it is not asked about again, so that the follower gets on
-		f.fetched, dst = 0, g.read(dst, lo, lo+1, 0)
+		f.fetched, dst = 0, g.log.read(dst, lo, lo+1, 0)
 	default:
 		dst = g.readCached(f, dst, lo, min(hi, lo+uint64(*allowance)))
 	}
@@ -36,7 +36,7 @@ func (g *Group) readFor(f *follower, dst [][]byte, hi uint64) [][]byte {
 
 // readCached reads what needs no disk. If that is nothing, it starts a fetch.
 func (g *Group) readCached(f *follower, dst [][]byte, lo, hi uint64) [][]byte {
-	entries, fetch, err := g.log.TryEntries(dst, lo, hi, maxAppendBytes)
+	entries, fetch, err := g.log.entries.TryEntries(dst, lo, hi, maxAppendBytes)
 	if err != nil {
 		g.host.Fail(err)
 	}
@@ -66,7 +66,7 @@ func (g *Group) ResumeReplay() {
 	l := g.leader
 	l.awaitsReplay = false
 	for _, f := range l.followers {
-		if f.match < g.applied.Index && !g.leavesBehind(f) {
+		if f.match < g.log.applied.Index && !g.leavesBehind(f) {
 			g.replicate(f)
 		}
 	}

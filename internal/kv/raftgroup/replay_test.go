@@ -7,13 +7,13 @@ import (
 func TestOnlyWhatIsReadForAFollowerSpendsTheAllowance(t *testing.T) {
 	g, host := runningGroup(t)
 	host.allowance = 10
-	first := g.log.LastIndex() + 1
+	first := g.log.lastIndex() + 1
 	for index := first; index < first+100; index++ {
-		host.batch.Append(g.log, index, g.applied.Term, []byte{writesTag})
+		host.batch.Append(g.log.entries, index, g.log.applied.Term, []byte{writesTag})
 	}
 	g.env.Log.Write(host.batch, nil)
-	g.log.Release(first + 99) // as after a restart, even the unapplied ones are only in the files
-	g.leader, g.applied.Index = &leader{}, first+49
+	g.log.entries.Release(first + 99) // as after a restart, even the unapplied ones are only in the files
+	g.leader, g.log.applied.Index = &leader{}, first+49
 
 	for _, step := range []struct {
 		what         string

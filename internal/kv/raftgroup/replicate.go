@@ -94,10 +94,10 @@ func (g *Group) advanceSoon() {
 func (g *Group) replicate(f *follower) {
 	for g.sendEntries(f) {
 	}
-	if f.flowing && f.told < min(g.leader.hurry, g.meta.Commit, f.next-1) && !g.logTooShort(f) {
+	if f.flowing && f.told < min(g.leader.hurry, g.log.meta.Commit, f.next-1) && !g.logTooShort(f) {
 		g.sendAppend(f, g.host.Draft(), f.next-1)
 	}
-	if (!f.flowing || f.next <= g.log.LastIndex()) && !f.silent { // or its link watches over all that it lacks
+	if (!f.flowing || f.next <= g.log.lastIndex()) && !f.silent { // or its link watches over all that it lacks
 		g.watchFollowers()
 	}
 }
@@ -105,7 +105,7 @@ func (g *Group) replicate(f *follower) {
 // sendEntries sends one append, if there is anything that the follower can take. Entries are
 // withheld from one that is stuck (R8).
 func (g *Group) sendEntries(f *follower) bool {
-	end := g.log.LastIndex() + 1
+	end := g.log.lastIndex() + 1
 	if f.stuck != 0 {
 		end = min(end, f.stuck)
 	}
@@ -113,18 +113,18 @@ func (g *Group) sendEntries(f *follower) bool {
 		return false
 	}
 	m := g.host.Draft()
-	if m.Entries = g.readFor(f, m.Entries, min(end, g.log.TermEnd(f.next))); len(m.Entries) == 0 {
+	if m.Entries = g.readFor(f, m.Entries, min(end, g.log.entries.TermEnd(f.next))); len(m.Entries) == 0 {
 		return false
 	}
 	if i := slices.IndexFunc(m.Entries, altered); i >= 0 { // no follower would take it, so another must lead
 		g.Halt(f.next+uint64(i), ErrAltered)
 		return false
 	}
-	if len(m.Entries[0]) > maxSendable && f.next > g.meta.Commit && g.members.Voters().Len() > 1 { // likewise
+	if len(m.Entries[0]) > maxSendable && f.next > g.log.meta.Commit && g.members.Voters().Len() > 1 { // likewise
 		g.Halt(f.next, errUnsendable)
 		return false
 	}
-	m.EntriesTerm, _ = g.log.Term(f.next)
+	m.EntriesTerm, _ = g.log.term(f.next)
 	after, bytes := f.next-1, 0
 	for _, e := range m.Entries {
 		bytes += len(e)
@@ -136,9 +136,9 @@ func (g *Group) sendEntries(f *follower) bool {
 
 // sendAppend sends a draft's entries, if it has any, as those after an index.
 func (g *Group) sendAppend(f *follower, m *wire.Message, after uint64) {
-	m.Kind, m.Range, m.From, m.To, m.Term = wire.Message_APPEND, g.rangeID, g.id, f.replica, g.meta.Term
-	m.Index, m.Commit, m.Kept, m.Pressing = after, g.meta.Commit, g.kept, f.pressed
-	m.LogTerm, _ = g.log.Term(after)
+	m.Kind, m.Range, m.From, m.To, m.Term = wire.Message_APPEND, g.rangeID, g.id, f.replica, g.log.meta.Term
+	m.Index, m.Commit, m.Kept, m.Pressing = after, g.log.meta.Commit, g.log.kept, f.pressed
+	m.LogTerm, _ = g.log.term(after)
 	if f.flowing {
 		f.told, f.toldKept = max(f.told, min(m.Commit, after+uint64(len(m.Entries)))), m.Kept
 	} else {
@@ -152,12 +152,12 @@ func (g *Group) sendAppend(f *follower, m *wire.Message, after uint64) {
 }
 
 // logTooShort reports whether the next entry for a follower has been truncated.
-func (g *Group) logTooShort(f *follower) bool { return f.next < g.log.FirstIndex() }
+func (g *Group) logTooShort(f *follower) bool { return f.next < g.log.firstIndex() }
 
 // stepFromFollower takes an answer in the leader's own term.
 func (g *Group) stepFromFollower(from Sender, m *wire.Message) {
 	f := g.leader.follower(m.From)
-	if f == nil || m.Index > g.log.LastIndex() {
+	if f == nil || m.Index > g.log.lastIndex() {
 		return
 	}
 	if f.incarnation != from.Incarnation {
@@ -181,8 +181,8 @@ func (g *Group) stepFromFollower(from Sender, m *wire.Message) {
 // as it can once it has applied a split.
 func (g *Group) takeHeartbeatResponse(f *follower) {
 	f.probed = false
-	if (f.match < g.log.LastIndex() || !f.flowing) && !g.sendEntries(f) {
-		g.sendAppend(f, g.host.Draft(), max(f.next, g.log.FirstIndex())-1)
+	if (f.match < g.log.lastIndex() || !f.flowing) && !g.sendEntries(f) {
+		g.sendAppend(f, g.host.Draft(), max(f.next, g.log.firstIndex())-1)
 	}
 }
 
@@ -193,7 +193,7 @@ func (g *Group) takeRejection(f *follower, m *wire.Message) {
 	case f.flowing:
 		f.interrupt()
 	case m.Index == f.next-1:
-		hint, _ := g.lastUpToTerm(min(m.RejectHint, m.Index-1), m.LogTerm)
+		hint, _ := g.log.lastUpToTerm(min(m.RejectHint, m.Index-1), m.LogTerm)
 		f.next, f.probed = max(hint, f.match)+1, false
 	}
 	if f.neededAt == 0 && g.logTooShort(f) {
@@ -204,14 +204,14 @@ func (g *Group) takeRejection(f *follower, m *wire.Message) {
 
 func (g *Group) takeAck(f *follower, index uint64) {
 	advanced := index > f.match
-	if f.accepted(index); index+1 >= g.log.FirstIndex() {
+	if f.accepted(index); index+1 >= g.log.firstIndex() {
 		f.neededAt = 0
 	}
 	if advanced {
 		f.advancedAt = g.clock.Now()
 		g.renewHold(f)
 	}
-	if index > g.meta.Commit {
+	if index > g.log.meta.Commit {
 		g.countAcks()
 	}
 	g.handOver(f)

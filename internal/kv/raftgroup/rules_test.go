@@ -36,7 +36,7 @@ func applyAll(g *Group) {
 
 func TestReplacedEntriesDoNotMakeTheirReplacementsDurable(t *testing.T) {
 	g, host := ofThree(t)
-	at := g.applied
+	at := g.log.applied
 	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{nil, nil}})
 	hear(g, &wire.Message{From: 3, Term: 6, Index: at.Index, LogTerm: at.Term, EntriesTerm: 6, Entries: [][]byte{nil}, Commit: at.Index + 1})
 	if host.sync(2); g.CanApply() { // the first append, and its answer
@@ -49,13 +49,13 @@ func TestReplacedEntriesDoNotMakeTheirReplacementsDurable(t *testing.T) {
 
 func TestNoCampaignWithAChangeOfMembersUnapplied(t *testing.T) {
 	g, host := ofThree(t)
-	at, change := g.applied, wire.EncodeAfter(changeTag, addLearner)
+	at, change := g.log.applied, wire.EncodeAfter(changeTag, addLearner)
 	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{change}})
 	if !g.mayCampaign() {
 		t.Error("it may not campaign, though the change is only logged")
 	}
 	g.seekPreVotes()
-	if g.LearnCommitted(g.lastEntry()); g.mayCampaign() || g.ballots.preVotes.term != 0 {
+	if g.LearnCommitted(g.log.lastEntry()); g.mayCampaign() || g.ballots.preVotes.term != 0 {
 		t.Error("it campaigns by the old members")
 	}
 	host.sync(math.MaxInt)
@@ -74,7 +74,7 @@ func TestOneChangeOfMembersAtATime(t *testing.T) {
 			t.Fatal("it proposed a change", when)
 		}
 		host.sync(math.MaxInt)
-		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: 2, Term: 6, Index: g.log.LastIndex()})
+		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: 2, Term: 6, Index: g.log.lastIndex()})
 		applyAll(g)
 		if _, ok := g.ProposeChange(addLearner); !ok {
 			t.Fatal("it refused a change, though everything is applied")
@@ -105,10 +105,10 @@ func TestLeaderSendsOnlySoMuchWithoutAnAnswer(t *testing.T) {
 func TestTransferWaitsUntilTheCommittedIsApplied(t *testing.T) {
 	for name, entry := range map[string][]byte{"a change of members": wire.EncodeAfter(changeTag, addLearner), "another entry": nil} {
 		g, host := ofThree(t)
-		at := g.applied
+		at := g.log.applied
 		hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{entry}, Commit: at.Index + 1})
 		host.sync(math.MaxInt)
-		if hear(g, &wire.Message{Kind: wire.Message_TIMEOUT_NOW, From: 2, Term: 5}); g.meta.Term != 5 {
+		if hear(g, &wire.Message{Kind: wire.Message_TIMEOUT_NOW, From: 2, Term: 5}); g.log.meta.Term != 5 {
 			t.Errorf("it campaigns with %s unapplied", name)
 		}
 		applyAll(g)
@@ -163,7 +163,7 @@ func TestNoEntryIsTooLargeToSend(t *testing.T) {
 
 func TestLeaderGivesWayAtAnOldEntryThatIsTooLargeToSend(t *testing.T) {
 	g, host := ofThree(t)
-	before := g.log.LastIndex()
+	before := g.log.lastIndex()
 	g.appendToLog(before+1, 5, wire.EncodeChecked(writesTag, &wire.Writes{Writes: []*seampb.Write{{Key: make([]byte, maxSendable)}}}))
 	g.seekVotes()
 	host.sync(math.MaxInt)
@@ -177,7 +177,7 @@ func TestLeaderGivesWayAtAnOldEntryThatIsTooLargeToSend(t *testing.T) {
 func TestFollowerThatWasLeftBehindIsNotCaughtUpByWhatItLackedThen(t *testing.T) {
 	g, host := leaderOf(t, 3, nil)
 	acknowledge := func(from, index uint64) {
-		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: from, Term: g.meta.Term, Index: index})
+		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: from, Term: g.log.meta.Term, Index: index})
 	}
 	lacked, _ := write(g, host)
 	g.leader.follower(3).checkedLast = lacked // at the last check before it fell silent

@@ -48,7 +48,7 @@ func (l *Link) send(g *Group, m *wire.Message) {
 }
 
 // stillLeads reports whether the append's sender leads in the same term, and so has the same log up to there.
-func (e *extent) stillLeads() bool { return e.g.Leads() && e.g.meta.Term == e.term }
+func (e *extent) stillLeads() bool { return e.g.Leads() && e.g.log.meta.Term == e.term }
 
 // takeAcks takes each number in a run as an APPEND_RESPONSE.
 func (l *Link) takeAcks(lo, hi uint64) {
@@ -75,7 +75,7 @@ func (l *Link) AwaitsAcks() bool {
 	const few = 8
 	owed := l.sent[max(l.forgotten, int(max(l.answered, l.first)-l.first)):]
 	return len(owed) > few || slices.ContainsFunc(owed, func(s sentAppend) bool {
-		return s.stillLeads() && (s.last > s.g.meta.Commit || s.g.leader.checkAt != 0 || s.g.leader.transferee != 0)
+		return s.stillLeads() && (s.last > s.g.log.meta.Commit || s.g.leader.checkAt != 0 || s.g.leader.transferee != 0)
 	})
 }
 
@@ -87,10 +87,10 @@ func (l *Link) review(now time.Duration, frame *wire.Frame) {
 			continue
 		}
 		g, f := s.g, s.g.leader.follower(s.replica)
-		committed := s.acked && s.last <= g.meta.Commit
+		committed := s.acked && s.last <= g.log.meta.Commit
 		switch g.raiseKept(); {
 		case f == nil:
-		case committed && s.last <= g.kept:
+		case committed && s.last <= g.log.kept:
 			frame.Kept, f.told, f.toldKept = wire.Runs(frame.Kept).With(number), max(f.told, s.last), max(f.toldKept, s.last)
 			if g.Truncate(); g.leader.keptUntold {
 				g.watchFollowers()

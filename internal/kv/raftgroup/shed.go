@@ -17,10 +17,10 @@ const shedAfter, syncsToShed = 2 * time.Second, 8
 func (g *Group) shedTail() {
 	l, now := g.leader, g.clock.Now()
 	switch {
-	case !l.full || g.meta.Commit == g.log.LastIndex():
+	case !l.full || g.log.meta.Commit == g.log.lastIndex():
 		l.stuckSince = 0
-	case l.stuckSince == 0 || l.stuckAt != g.meta.Commit:
-		l.stuckAt, l.stuckSince = g.meta.Commit, now
+	case l.stuckSince == 0 || l.stuckAt != g.log.meta.Commit:
+		l.stuckAt, l.stuckSince = g.log.meta.Commit, now
 	case now-l.stuckSince >= shedAfter+syncsToShed*g.SlowestSync():
 		if f := g.heirWithoutTail(); f != nil {
 			f.askedAt = now
@@ -45,7 +45,7 @@ func (g *Group) heirWithoutTail() (heir *follower) {
 
 // electableWithoutTail reports whether a follower is an exhausted voter that lacks some of the tail, and that a majority could elect.
 func (g *Group) electableWithoutTail(heir *follower) bool {
-	if !g.isVoter(heir.replica) || g.env.Peers.Health(heir.store) != peers.Exhausted || heir.reach() < g.meta.Commit || heir.reach() == g.log.LastIndex() {
+	if !g.isVoter(heir.replica) || g.env.Peers.Health(heir.store) != peers.Exhausted || heir.reach() < g.log.meta.Commit || heir.reach() == g.log.lastIndex() {
 		return false
 	}
 	backers := g.members.Where(func(m quorum.Member) bool {

@@ -47,7 +47,7 @@ func (g *Group) needsSnapshotSince(f *follower) time.Duration {
 		return 0
 	case f.neededAt != 0:
 		return f.neededAt
-	case f.stuck != 0 && f.stuck <= g.applied.Index:
+	case f.stuck != 0 && f.stuck <= g.log.applied.Index:
 		return f.stuckSince
 	}
 	return 0
@@ -73,14 +73,14 @@ func (g *Group) considerSnapshot(f *follower) {
 // mayReplace reports whether no verdict, applied or logged, keeps one replica's data from replacing another's (R22).
 func (g *Group) mayReplace(source, target uint64) bool {
 	return g.state.MayReplace(source, target) &&
-		!slices.ContainsFunc(g.changes, func(c loggedChange) bool { return rangestate.ForbidsReplacing(c.Change, source, target) })
+		!slices.ContainsFunc(g.log.changes, func(c loggedChange) bool { return rangestate.ForbidsReplacing(c.Change, source, target) })
 }
 
 // giveWayToASender is for a leader that can commit nothing until a follower has had a snapshot, and may send it none.
 // Its controller makes no transfer without a commit, so it asks a voter that may send one to take over.
 func (g *Group) giveWayToASender(needy *follower) {
 	for _, f := range g.leader.followers {
-		if f != needy && g.isVoter(f.replica) && f.match == g.log.LastIndex() && g.mayReplace(f.replica, needy.replica) {
+		if f != needy && g.isVoter(f.replica) && f.match == g.log.lastIndex() && g.mayReplace(f.replica, needy.replica) {
 			g.askToLead(f)
 			return
 		}
@@ -112,7 +112,7 @@ func (g *Group) BeginSending(store uint64) *wire.SnapshotHeader {
 		return nil
 	}
 	g.beginHold(f)
-	return &wire.SnapshotHeader{From: g.id, FromBoot: g.env.Boot, To: f.replica, Term: g.meta.Term, Pressing: f.pressed, Needed: g.Needs(store)}
+	return &wire.SnapshotHeader{From: g.id, FromBoot: g.env.Boot, To: f.replica, Term: g.log.meta.Term, Pressing: f.pressed, Needed: g.Needs(store)}
 }
 
 // Needs reports whether a leader can commit nothing until a store's replica has had a snapshot.

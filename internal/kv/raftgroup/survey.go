@@ -88,7 +88,7 @@ func (g *Group) tickSurvey() {
 	s.askAt = g.clock.Now() + wait
 	g.clock.WakeAt(s.askAt)
 	for _, store := range g.unsurveyed() {
-		g.tell(store, &wire.Control{SurveyQuestion: &wire.Survey{Nonce: s.nonce, Start: g.meta.Start}})
+		g.tell(store, &wire.Control{SurveyQuestion: &wire.Survey{Nonce: s.nonce, Start: g.log.meta.Start}})
 	}
 	g.concludeSurvey()
 }
@@ -126,7 +126,7 @@ func (g *Group) doubtful() bool {
 func (g *Group) concludeSurvey() {
 	s := g.survey
 	doubtful := g.doubtful() // first, so that any store which ends the doubt is counted below
-	if s.missing = len(g.unsurveyed()); s.missing > 0 || g.env.Superseded(g.meta.Start, s.generation) != nil {
+	if s.missing = len(g.unsurveyed()); s.missing > 0 || g.env.Superseded(g.log.meta.Start, s.generation) != nil {
 		return
 	}
 	if doubtful || g.waitsAlone() {

@@ -52,7 +52,7 @@ func (l *Link) takeNotices(lo, hi uint64, kept bool) {
 		if g.run != nil {
 			g.takeNotice(l.Peer, &notice)
 		}
-		t.noticed = t.last <= g.meta.Commit
+		t.noticed = t.last <= g.log.meta.Commit
 	})
 }
 
@@ -63,7 +63,7 @@ func (l *Link) sweep(now time.Duration) {
 			continue
 		} else if now < t.at+commitOverdue {
 			break
-		} else if t.last > t.g.meta.Commit {
+		} else if t.last > t.g.log.meta.Commit {
 			t.g.clock.WakeIn(0)
 		}
 	}

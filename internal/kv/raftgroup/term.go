@@ -1,24 +1,12 @@
 package raftgroup
 
-import "github.com/seamkv/seam/internal/base/invariant"
-
 // follow makes the replica a follower in a term, which is no earlier than its own. lead is
 // the leader's replica ID, or 0.
 func (g *Group) follow(term, lead uint64) {
-	if term > g.meta.Term {
-		g.promise(term, 0)
+	if term > g.log.meta.Term {
+		g.log.promise(term, 0)
 	}
 	g.takeRole(lead)
-}
-
-// promise sets the term and the vote. The messages that rely on them wait for the log (R34).
-func (g *Group) promise(term, vote uint64) {
-	if invariant.Thorough {
-		g.assert(term > g.meta.Term || term == g.meta.Term && g.meta.Vote == 0, "a term or a vote is taken back")
-	}
-	g.meta.Term, g.meta.Vote = term, vote
-	g.promised.Store(term)
-	g.saveMeta()
 }
 
 // takeRole follows a change of term or leader, and ends any campaign. It publishes before any

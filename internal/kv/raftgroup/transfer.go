@@ -15,25 +15,25 @@ func (g *Group) TransferLeadership(replica uint64) {
 func (g *Group) CancelTransfer() { g.leader.transferee = 0 }
 
 func (g *Group) handOver(f *follower) {
-	if f.replica == g.leader.transferee && f.match == g.log.LastIndex() {
+	if f.replica == g.leader.transferee && f.match == g.log.lastIndex() {
 		g.askToLead(f)
 	}
 }
 
 func (g *Group) askToLead(f *follower) {
 	g.heartbeat(f.replica) // it may not know yet that it was promoted
-	g.send(&wire.Message{Kind: wire.Message_TIMEOUT_NOW, To: f.replica, Term: g.meta.Term})
+	g.send(&wire.Message{Kind: wire.Message_TIMEOUT_NOW, To: f.replica, Term: g.log.meta.Term})
 }
 
 // takeOver campaigns at the leader's request, once all that is committed is applied.
 // It could not while a change of members is not, and the range would pause until the
 // transfer timed out; and any other backlog would pause it afterwards.
 func (g *Group) takeOver() {
-	if g.run == nil || g.askedToLead == 0 || g.applied.Index < g.meta.Commit {
+	if g.run == nil || g.askedToLead == 0 || g.log.applied.Index < g.log.meta.Commit {
 		return
 	}
 	term := g.askedToLead
-	if g.askedToLead = 0; term == g.meta.Term && g.leader == nil && g.mayCampaign() {
+	if g.askedToLead = 0; term == g.log.meta.Term && g.leader == nil && g.mayCampaign() {
 		g.seekVotes()
 	}
 }

@@ -33,36 +33,36 @@ func (b *ballots) grantedBy(response wire.Message_Kind) *ballot {
 // follow a committed change of members, it could be two configurations behind.
 func (g *Group) mayCampaign() bool {
 	_, changes := g.followed()
-	return g.votes() && !slices.ContainsFunc(changes, func(c loggedChange) bool { return c.Members != nil && c.index <= g.meta.Commit })
+	return g.votes() && !slices.ContainsFunc(changes, func(c loggedChange) bool { return c.Members != nil && c.index <= g.log.meta.Commit })
 }
 
 // seekVotes asks for votes in a new term. The requests wait for the log, so no restart
 // forgets the term, or the entries, that a vote may be given for (R34).
 func (g *Group) seekVotes() {
-	g.promise(g.meta.Term+1, g.id)
+	g.log.promise(g.log.meta.Term+1, g.id)
 	g.takeRole(0)
-	g.solicit(wire.Message_VOTE, wire.Message_VOTE_RESPONSE, g.meta.Term)
+	g.solicit(wire.Message_VOTE, wire.Message_VOTE_RESPONSE, g.log.meta.Term)
 	g.holdCampaign()
 }
 
 // seekPreVotes asks who would vote for the replica in the next term.
 func (g *Group) seekPreVotes() {
-	g.solicit(wire.Message_PRE_VOTE, wire.Message_PRE_VOTE_RESPONSE, g.meta.Term+1)
+	g.solicit(wire.Message_PRE_VOTE, wire.Message_PRE_VOTE_RESPONSE, g.log.meta.Term+1)
 }
 
 func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 	if b := g.ballots.grantedBy(response); b.term != term { // or it only asks again
 		*b = ballot{term: term}
 	}
-	last := g.lastEntry()
-	g.afterLog(func() { // its own vote counts like any other
+	last := g.log.lastEntry()
+	g.log.afterSync(func() { // its own vote counts like any other
 		g.takeGrant(response, term, quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation})
 	})
 	for i, member := range g.members.Members {
 		if member.Replica != g.id && g.members.Voters().Has(i) {
 			m := &wire.Message{Kind: request, To: member.Replica, Term: term, Index: last.Index, LogTerm: last.Term, Reach: g.askReach()}
 			g.introduce(m)
-			g.tellCommitted(m)
+			g.log.tellCommitted(m)
 			g.send(m)
 		}
 	}
@@ -72,22 +72,22 @@ func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 // may be a restored disk that has led in this term, and would fill it with other entries.
 // The vote names the incarnation whose log it was given for.
 func (g *Group) answerVote(from Sender, m *wire.Message) {
-	if g.meta.Vote == m.From {
+	if g.log.meta.Vote == m.From {
 		return
 	}
-	granted := g.meta.Vote == 0 && g.lead == 0 && g.upToDate(m)
+	granted := g.log.meta.Vote == 0 && g.lead == 0 && g.upToDate(m)
 	if granted {
-		g.promise(m.Term, m.From)
+		g.log.promise(m.Term, m.From)
 	}
 	g.respond(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation, Reach: g.tellReach(m.Reach)})
 }
 
 // answerPreVote says whether the replica would grant the vote. It promises nothing.
 func (g *Group) answerPreVote(from Sender, m *wire.Message) {
-	free := m.Term > g.meta.Term || m.Term == g.meta.Term && (g.meta.Vote == m.From || g.meta.Vote == 0 && g.lead == 0)
+	free := m.Term > g.log.meta.Term || m.Term == g.log.meta.Term && (g.log.meta.Vote == m.From || g.log.meta.Vote == 0 && g.lead == 0)
 	answer := &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, To: m.From, Term: m.Term, Reach: g.tellReach(m.Reach)}
 	if !free || !g.upToDate(m) {
-		answer.Term, answer.Reject = g.meta.Term, true
+		answer.Term, answer.Reject = g.log.meta.Term, true
 	}
 	g.respond(from, answer)
 }
@@ -96,11 +96,11 @@ func (g *Group) answerPreVote(from Sender, m *wire.Message) {
 // A restored disk has forgotten some of that, but a newer descriptor can show it (R19).
 func (g *Group) upToDate(request *wire.Message) bool {
 	last, committed := &wire.Position{Index: request.Index, Term: request.LogTerm}, g.newerChange()
-	return !last.Before(g.lastEntry()) && (committed == nil || !last.Before(committed))
+	return !last.Before(g.log.lastEntry()) && (committed == nil || !last.Before(committed))
 }
 
 func (g *Group) respond(to Sender, answer *wire.Message) {
-	if g.tellCommitted(answer); !answer.Reject {
+	if g.log.tellCommitted(answer); !answer.Reject {
 		g.holdCampaign()
 	}
 	g.answer(to, answer)

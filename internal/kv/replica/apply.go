@@ -152,7 +152,7 @@ func (r *Replica) Publish() {
 func (r *Replica) afterApply(before *lifecycle.View) {
 	changed := r.changed
 	r.changed = false
-	r.raft.ReleaseApplied()
+	r.raft.Log().ReleaseApplied()
 	r.checkpoint()
 	if changed {
 		r.checker.TakeDigest()
@@ -179,7 +179,7 @@ func (r *Replica) afterApply(before *lifecycle.View) {
 
 // checkpoint has the applied state made durable before long, so the log can be truncated.
 func (r *Replica) checkpoint() {
-	if !r.checkpointing && r.raft.Durable() < r.raft.Applied().Index && r.gate.State().HasData() {
+	if !r.checkpointing && r.raft.Log().Durable() < r.raft.Applied().Index && r.gate.State().HasData() {
 		r.checkpointing = true
 		r.host.Checkpoint(r, r.machine.Track)
 	}
@@ -194,7 +194,7 @@ func (r *Replica) Checkpointed() {
 }
 
 func (r *Replica) madeDurable(index uint64) {
-	r.raft.MadeDurable(index)
+	r.raft.Log().MadeDurable(index)
 	if r.gate.State() == lifecycle.Frozen {
 		r.publish()
 	}

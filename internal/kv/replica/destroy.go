@@ -45,7 +45,7 @@ func (r *Replica) dismissedBy() *seampb.Descriptor {
 	if r.raft.Removed() {
 		return r.machine.Desc()
 	}
-	newer := r.env.Superseded(r.raft.StartKey(), r.raft.Generation())
+	newer := r.env.Superseded(r.raft.Log().StartKey(), r.raft.Generation())
 	switch {
 	case newer == nil:
 		return nil
@@ -111,6 +111,6 @@ func (r *Replica) clearData(b *mvcc.Batch) error {
 // Clear drops the log of a replica whose tombstone is durable (R18). Call it on the worker.
 func (r *Replica) Clear() {
 	r.become(lifecycle.Cleared)
-	r.raft.DropLog()
+	r.raft.Log().Drop()
 	r.publish()
 }

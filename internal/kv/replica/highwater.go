@@ -13,7 +13,7 @@ func (r *Replica) RecallHighWater() error {
 	}
 	marks := r.env.Peers
 	marks.MayWrite(marks.Closed())
-	entries, err := r.raft.Unapplied()
+	entries, err := r.raft.Log().Unapplied()
 	var decoder wire.WritesDecoder
 	for _, e := range entries {
 		if r.machine.State.Legacy != nil {

@@ -35,9 +35,9 @@ func (l *lookahead) ready(r *Replica, next raftgroup.Entry) bool {
 func (l *lookahead) advance(r *Replica, next raftgroup.Entry) {
 	e, ok := next, true
 	if l.seen.Index >= next.Index {
-		e, ok = r.raft.After(l.seen)
+		e, ok = r.raft.Log().After(l.seen)
 	}
-	for ; ok && e.Index < next.Index+maxLookahead && len(l.fetching) < maxLookahead; e, ok = r.raft.After(e.Position) {
+	for ; ok && e.Index < next.Index+maxLookahead && len(l.fetching) < maxLookahead; e, ok = r.raft.Log().After(e.Position) {
 		l.seen = e.Position
 		if e.Writes == nil {
 			continue

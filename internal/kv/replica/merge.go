@@ -51,7 +51,7 @@ func (r *Replica) PinnedBy() *Replica {
 	if left == nil {
 		return nil
 	}
-	for c := range left.raft.LoggedChanges() {
+	for c := range left.raft.Log().Changes() {
 		if c.Commit.GetFreeze().GetAttempt().EqualVT(attempt) {
 			return left
 		}

@@ -75,9 +75,9 @@ func (r *Replica) progress() lifecycle.Progress {
 // newView has publishApplied's list of whatever an entry of writes can change.
 func (r *Replica) newView() *lifecycle.View {
 	v := &lifecycle.View{
-		State: r.gate.State(), RangeState: r.machine.State, Start: r.raft.StartKey(), Term: r.raft.Term(),
+		State: r.gate.State(), RangeState: r.machine.State, Start: r.raft.Log().StartKey(), Term: r.raft.Term(),
 		GCThreshold: r.machine.Data.GCThreshold, Tombstones: r.machine.Data.Tombstones,
-		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Durable() >= r.machine.State.Frozen.At.Index,
+		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Log().Durable() >= r.machine.State.Frozen.At.Index,
 		Snapshots:     r.snapshots, Span: r.machine.Span(),
 		Locks: r.machine.Data.Locks, Recall: r.machine.Data.Recall(),
 	}
@@ -99,7 +99,7 @@ func (r *Replica) newView() *lifecycle.View {
 // contested does not wait for an entry to commit, since a leader can answer reads without that.
 func (r *Replica) contested() bool {
 	contested := r.machine.State.Contested() || r.leading != nil && r.leading.HasUnloggedDifference()
-	for c := range r.raft.LoggedChanges() {
+	for c := range r.raft.Log().Changes() {
 		contested = contested || rangestate.Contests(c, r.raft.ID())
 	}
 	return contested

@@ -120,7 +120,7 @@ func (o forRaft) FreezeCommitted(f *wire.Freeze) {
 // MaySendSnapshot heeds a verdict as soon as it is logged. The digests have shown it by then, and it
 // may be long before this replica can commit or apply it.
 func (o forRaft) MaySendSnapshot(replica uint64) bool {
-	for c := range o.r.raft.LoggedChanges() {
+	for c := range o.r.raft.Log().Changes() {
 		if rangestate.ForbidsReplacing(c, o.r.ID(), replica) || slices.Contains(c.Diverged, replica) && !o.r.leading.HasKept(replica) {
 			return false
 		}

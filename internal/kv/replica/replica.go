@@ -167,7 +167,7 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 		Diverged: v.RangeState.HasDiverged(r.ID()), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.requests.Timeouts(),
 	}
 	info.OldDisks, info.Unrecorded, info.NoCopy = r.raft.OldDisks(), v.Unrecorded, r.checker.NoCopy()
-	info.LastTerm, info.LastIndex = r.raft.LogEnd()
+	info.LastTerm, info.LastIndex = r.raft.Log().End()
 	info.LoggedMemberChanges = v.LoggedMemberChanges
 	info.LoggedRange = v.LoggedRange
 	info.InDoubt = v.Recall.InDoubt()

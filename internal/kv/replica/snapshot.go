@@ -30,7 +30,7 @@ func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
 // Unlike the controller's memory, that outlasts the term.
 func (r *Replica) hasObjectionFrom(store uint64) bool {
 	has := rangestate.IsObjection(r.machine.State.Differing, r.env.Store, store)
-	for c := range r.raft.LoggedChanges() {
+	for c := range r.raft.Log().Changes() {
 		has = has || rangestate.IsObjection(c.Differing, r.env.Store, store)
 	}
 	return has && !r.machine.State.UnderVerdict()

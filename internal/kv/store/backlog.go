@@ -51,7 +51,7 @@ func (b *backlogs) take(to []*replica.Replica) []*replica.Replica {
 		r := b.line[0]
 		b.line[0], b.line = nil, b.line[1:]
 		delete(b.waiting, r)
-		to, entries = append(to, r), entries+r.Raft().Backlog()
+		to, entries = append(to, r), entries+r.Raft().Log().Backlog()
 	}
 	return to
 }

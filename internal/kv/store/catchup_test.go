@@ -46,7 +46,7 @@ func returnToOverworkedStores(t *testing.T, before func(*stepped)) time.Duration
 			s.control.pressure.mean.Store(int64(time.Second))
 		}
 		for _, r := range c.stores[0].index.all() {
-			if _, last := away.index.get(r.RangeID()).Raft().LogEnd(); last < r.View().Applied() {
+			if _, last := away.index.get(r.RangeID()).Raft().Log().End(); last < r.View().Applied() {
 				return false
 			}
 		}

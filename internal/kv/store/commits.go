@@ -11,12 +11,12 @@ const logCommitsWithin = time.Second
 
 // commits has a worker's groups whose commit indexes have risen. They share one write to the log.
 type commits struct {
-	groups []*raftgroup.Group
+	groups []*raftgroup.Log
 	due    time.Duration
 }
 
 // LogCommitLater implements raftgroup.Host.
-func (w *worker) LogCommitLater(g *raftgroup.Group) {
+func (w *worker) LogCommitLater(g *raftgroup.Log) {
 	c := &w.commits
 	if c.groups = append(c.groups, g); len(c.groups) == 1 {
 		c.due = w.now + logCommitsWithin
@@ -28,7 +28,7 @@ func (c *commits) logIfDue(now time.Duration) {
 		return
 	}
 	for _, g := range c.groups {
-		g.LogCommit()
+		g.SaveCommit()
 	}
 	clear(c.groups)
 	c.groups = c.groups[:0]

@@ -148,8 +148,8 @@ func describe(v *salvage.Survivor, r *replica.Replica) error {
 		Id: r.ID(), Committed: raft.Committed(), Last: &wire.Position{}, LiveBytes: view.Sizes().Live,
 		Complete: view.Locks.Resolved(view.Closed()), InDoubt: view.Recall.InDoubt(), Intact: view.Recall.Intact,
 	}
-	described.Last.Term, described.Last.Index = raft.LogEnd()
-	tail, err := raft.Unapplied()
+	described.Last.Term, described.Last.Index = raft.Log().End()
+	tail, err := raft.Log().Unapplied()
 	described.Follow(view.RangeState, raft.Applied(), tail)
 	v.Replicas = append(v.Replicas, described)
 	return err
@@ -181,7 +181,7 @@ func (s *Store) draft(rangeID uint64) *draft {
 	s.world.Lock()
 	defer s.world.Unlock()
 	d := &draft{Machine: r.CloneMachine(), applied: r.Raft().Applied().Index}
-	d.tail, d.unread = r.Raft().Unapplied()
+	d.tail, d.unread = r.Raft().Log().Unapplied()
 	return d
 }
 

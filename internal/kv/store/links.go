@@ -121,7 +121,7 @@ const pinnedBytes = 64 << 10
 // leaveFrame copies an append's entries, if they are little of a frame that is too large to wait with them.
 // An entry keeps its frame until it is applied, and only its own bytes are counted meanwhile.
 func (d *delivery) leaveFrame() {
-	if d.within == 0 || d.to == nil || (d.to.Raft().Backlog()+1)*uint64(d.within) <= pinnedBytes || 2*entryBytes(d.Message) >= d.within {
+	if d.within == 0 || d.to == nil || (d.to.Raft().Log().Backlog()+1)*uint64(d.within) <= pinnedBytes || 2*entryBytes(d.Message) >= d.within {
 		return
 	}
 	for i, e := range d.Entries {

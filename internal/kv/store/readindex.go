@@ -44,7 +44,7 @@ func (s *Store) answerReadIndex(from raftgroup.Sender, c *wire.ReadIndexRequest)
 		}
 		s.index.mu.RUnlock()
 		for i, r := range replicas {
-			if id, term := claims[3*i+1], claims[3*i+2]; r == nil || r.ID() != id || !r.Raft().ConfirmsTerm(term) {
+			if id, term := claims[3*i+1], claims[3*i+2]; r == nil || r.ID() != id || !r.Raft().Log().ConfirmsTerm(term) {
 				answer.Denied = append(answer.Denied, uint32(first+i))
 			}
 		}
@@ -57,7 +57,7 @@ func (s *Store) Witness(q *seampb.Question, word *seampb.Word) {
 	s.index.mu.RLock()
 	defer s.index.mu.RUnlock()
 	if r := s.index.replicas[q.Range]; r != nil && !s.stopped.Load() {
-		if term, ok := r.Raft().Promised(); ok {
+		if term, ok := r.Raft().Log().Promised(); ok {
 			word.Range, word.Replica, word.Incarnation, word.Term = q.Range, r.ID(), s.env.Incarnation, term
 		}
 	}

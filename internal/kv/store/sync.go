@@ -70,7 +70,7 @@ func (w *worker) Checkpoint(r *replica.Replica, track *mvcc.Track) {
 	y := &w.store.syncer
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	y.checkpointing = append(y.checkpointing, checkpointWaiter{r, track, min(track.Kept(), r.Raft().Durable())})
+	y.checkpointing = append(y.checkpointing, checkpointWaiter{r, track, min(track.Kept(), r.Raft().Log().Durable())})
 }
 
 // checkpointed takes out those whose wait is over.

@@ -8,12 +8,12 @@
 package admission
 
 import (
-	"iter"
 	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/controller"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
@@ -44,7 +44,6 @@ type Group interface {
 	HasQuorum() bool
 	ID() uint64
 	Leads() bool
-	LoggedChanges() iter.Seq[*wire.Change]
 	MajoritySync() time.Duration
 	Paused() bool
 	Ration() (bytesPerSecond int64)
@@ -54,6 +53,10 @@ type Group interface {
 	Term() uint64
 	WaitingFor() []uint64
 	WhyWaiting() string
+
+	// The parts have the rest.
+
+	Log() *raftgroup.Log
 }
 
 // Host is the replica's worker, as package replica describes it.

@@ -19,7 +19,7 @@ func (q *Queue) handleSystemOp(c Call, op *seampb.SystemOp) {
 		return
 	}
 	logged := false
-	for change := range q.raft.LoggedChanges() {
+	for change := range q.raft.Log().Changes() {
 		logged = logged || change.System.EqualVT(op.Update)
 	}
 	if !logged {

@@ -8,8 +8,8 @@ import "github.com/seamkv/seam/internal/kv/rangestate"
 //
 // The hash covers the incarnation, so no mark speaks for another copy of the disk.
 
-func (g *Group) markOf(at rangestate.Position) (hash uint64) {
-	for _, word := range [...]uint64{g.env.Incarnation, g.rangeID, g.id, at.Term, at.Index} {
+func (l *Log) markOf(at rangestate.Position) (hash uint64) {
+	for _, word := range [...]uint64{l.env.Incarnation, l.rangeID, l.meta.Replica, at.Term, at.Index} {
 		hash ^= word // and the finalizer of SplitMix64
 		hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
 		hash = (hash ^ hash>>27) * 0x94d049bb133111eb
@@ -19,28 +19,28 @@ func (g *Group) markOf(at rangestate.Position) (hash uint64) {
 }
 
 // markApplied comes before any answer that relies on the applied entry.
-func (g *Group) markApplied() {
-	if g.mark == nil && g.env.Marks != nil {
-		g.mark = g.env.Marks.NewMark()
+func (l *Log) markApplied() {
+	if l.mark == nil && l.env.Marks != nil {
+		l.mark = l.env.Marks.NewMark()
 	}
-	if g.mark != nil {
-		g.mark.Store(g.markOf(g.applied))
+	if l.mark != nil {
+		l.mark.Store(l.markOf(l.applied))
 	}
 }
 
 // recallApplied raises a loaded group's commit index to what the last run had applied.
-func (g *Group) recallApplied() {
-	for index := g.log.LastIndex(); g.env.Marks != nil && index > max(g.meta.Commit, g.applied.Index); index-- {
-		term, _ := g.log.Term(index)
-		if g.mark = g.env.Marks.FindMark(g.markOf(rangestate.Position{Index: index, Term: term})); g.mark != nil {
-			g.meta.Commit = index
+func (l *Log) recallApplied() {
+	for index := l.lastIndex(); l.env.Marks != nil && index > max(l.meta.Commit, l.applied.Index); index-- {
+		term, _ := l.term(index)
+		if l.mark = l.env.Marks.FindMark(l.markOf(rangestate.Position{Index: index, Term: term})); l.mark != nil {
+			l.meta.Commit = index
 		}
 	}
 }
 
-func (g *Group) freeMark() {
-	if g.mark != nil {
-		g.env.Marks.FreeMark(g.mark)
-		g.mark = nil
+func (l *Log) freeMark() {
+	if l.mark != nil {
+		l.env.Marks.FreeMark(l.mark)
+		l.mark = nil
 	}
 }

@@ -24,10 +24,10 @@ func TestRestartCommitsJustWhatThisIncarnationHadApplied(t *testing.T) {
 	for incarnation, gained := range map[uint64]uint64{1: 2, 2: 0} {
 		old, host := ofThree(t)
 		old.env.Marks = new(oneMark)
-		at := old.applied
+		at := old.log.applied
 		hear(old, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{nil, nil, nil}})
 		host.sync(math.MaxInt)
-		old.commit(at.Index + 2)
+		old.log.commit(at.Index + 2)
 		for e, ok := old.Next(); ok; e, ok = old.Next() {
 			old.Take(e)
 		}
