@@ -58,7 +58,7 @@ func (g *Group) heed(found findings) {
 		g.Halt(found.errAt, found.err)
 	}
 	if found.records {
-		g.recountMembers()
+		g.config.recount()
 	}
 }
 
@@ -78,7 +78,7 @@ func (a Appended) Durable() {
 	if g.leader != nil {
 		g.countAcks()
 	}
-	if g.CanApply() || g.paused != nil {
+	if g.CanApply() || g.config.paused != nil {
 		g.owner.Schedule()
 	}
 }

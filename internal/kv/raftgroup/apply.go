@@ -16,7 +16,7 @@ func (g *Group) Applied() rangestate.Position { return g.log.applied }
 
 // CanApply reports whether any entries wait that are committed, and durable in this log.
 func (g *Group) CanApply() bool {
-	return g.run != nil && g.paused == nil && g.log.applied.Index < g.log.applicable()
+	return g.run != nil && g.config.paused == nil && g.log.applied.Index < g.log.applicable()
 }
 
 // Next returns the next entry to apply, unless there is none, the replica has had its turn,
@@ -50,7 +50,7 @@ func (g *Group) FinishApplying() bool {
 // Settle does what was waiting for entries to be applied. changed says whether any
 // of them was a change.
 func (g *Group) Settle(changed bool) {
-	if changed && g.Leads() && !g.votes() {
+	if changed && g.Leads() && !g.config.votes() {
 		g.stepDown()
 	}
 	if g.takeOver(); changed {
@@ -60,19 +60,20 @@ func (g *Group) Settle(changed bool) {
 
 // MembersChanged is called when a change of members has been applied, after SetState.
 func (g *Group) MembersChanged(change *wire.MemberChange) {
-	g.unlisted = nil
-	g.log.saveMeta() // or a restart would count votes by the old members
-	if !g.Leads() || !g.votes() {
+	g.config.membersApplied()
+	if !g.Leads() || !g.config.votes() {
 		return
 	}
 	g.trackMembers()
 	if change.Kind == wire.MemberChange_REMOVE_LEARNER {
-		g.tell(change.Store, &wire.Control{News: &seampb.Route{Range: g.desc(), Leader: g.env.Store, Term: g.log.meta.Term}})
+		g.tell(change.Store, &wire.Control{News: &seampb.Route{Range: g.config.desc(), Leader: g.env.Store, Term: g.log.meta.Term}})
 	}
 }
 
 // Removed reports whether the replica has applied its own removal.
-func (g *Group) Removed() bool { return g.state.Initialized() && g.appliedMembers.Position(g.id) < 0 }
+func (g *Group) Removed() bool {
+	return g.config.state.Initialized() && g.config.appliedMembers.Position(g.id) < 0
+}
 
 // Truncate drops the entries that are durably applied here (R17), and that
 // every replica has or that are more than a lagging one is owed.
@@ -94,5 +95,47 @@ func (g *Group) Truncate() {
 			}
 		}
 	}
-	g.log.truncate(keepAfter, g.state)
+	g.log.truncate(keepAfter, g.config.state)
+}
+
+// RecordApplied is called when a record of incarnations has been applied, after SetState.
+func (g *Group) RecordApplied(record *wire.Incarnations) {
+	g.config.recordApplied(record)
+	if g.awaited.Store(nil); g.Leads() {
+		g.countQuorum()
+	}
+}
+
+// Paused reports whether Pause was called.
+func (g *Group) Paused() bool { return g.config.paused != nil }
+
+// PassOver is a paused replica's turn to apply. It reports whether it has got any further.
+func (g *Group) PassOver() bool {
+	if g.run == nil {
+		return false
+	}
+	from, through, changed := g.config.beginPass(), g.log.applicable(), false
+	for _, c := range g.log.changes {
+		if from < c.index && c.index <= through {
+			g.passOver(c)
+			changed = true
+		}
+	}
+	g.config.endPass(through)
+	g.log.entries.Release(through)
+	if changed {
+		g.Settle(true)
+	}
+	return through > from
+}
+
+// passOver does for a change all that Raft would do if it were applied.
+func (g *Group) passOver(c loggedChange) {
+	switch {
+	case !g.config.passOver(c):
+	case c.Record != nil:
+		g.RecordApplied(c.Record)
+	case c.Members != nil:
+		g.MembersChanged(c.Members)
+	}
 }

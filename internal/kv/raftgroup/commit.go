@@ -31,7 +31,7 @@ func (g *Group) countAcks() {
 
 // awaitLogIfAlone is for a leader that needs no acknowledgement, and so would have no other reason to count.
 func (g *Group) awaitLogIfAlone() {
-	if g.members.Voters().Len() == 1 && g.log.stable < g.log.lastIndex() {
+	if g.config.members.Voters().Len() == 1 && g.log.stable < g.log.lastIndex() {
 		g.host.AwaitLog()
 	}
 }
@@ -51,18 +51,9 @@ func (g *Group) LearnCommitted(at *wire.Position) {
 	}
 }
 
-// newerChange returns the position of the committed entry that made a newer descriptor of the range, or nil.
-func (g *Group) newerChange() *wire.Position {
-	newer := g.env.Superseded(g.log.meta.Start, g.desc().GetGeneration())
-	if newer.GetId() != g.rangeID {
-		return nil
-	}
-	return &wire.Position{Index: newer.ChangeIndex, Term: newer.ChangeTerm}
-}
-
 // learnFromDirectory commits the entry that made a newer descriptor of the range.
 func (g *Group) learnFromDirectory() {
-	switch at := g.newerChange(); {
+	switch at := g.config.newerChange(); {
 	case at == nil:
 	case !g.Leads():
 		g.LearnCommitted(at)

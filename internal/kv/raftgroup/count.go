@@ -23,7 +23,7 @@ func (g *Group) enough(words []quorum.Word, index uint64) bool {
 	if doubtful {
 		gone, words = g.goneMembers(), g.credible(words) // neither makes a difference to words that count in full
 	}
-	verdict := g.members.Count(words, index, gone)
+	verdict := g.config.members.Count(words, index, gone)
 	enough := verdict == quorum.Enough || verdict == quorum.IfSurveyed && g.surveyed(words)
 	if invariant.Thorough && enough {
 		g.assertSafe(words, index)
@@ -38,9 +38,9 @@ func (g *Group) enough(words []quorum.Word, index uint64) bool {
 
 // assertSafe states R19 a second time, from the descriptor and the log, and not from the members that were worked out of them.
 func (g *Group) assertSafe(words []quorum.Word, index uint64) {
-	state, _ := g.followed()
+	state, _ := g.config.followed()
 	spoke := func(m *seampb.Member, inFull bool) bool {
-		records := slices.Compact(g.recordsOf(m.Replica))
+		records := slices.Compact(g.config.recordsOf(m.Replica))
 		return slices.ContainsFunc(words, func(w quorum.Word) bool {
 			recorded := state.IncarnationOf(m.Replica) == w.Incarnation && len(records) == 1
 			return w.Replica == m.Replica && w.Incarnation != 0 && w.Index >= index && (recorded || !inFull)
@@ -60,7 +60,9 @@ func (g *Group) assertSafe(words []quorum.Word, index uint64) {
 	}
 }
 
-func (g *Group) unrecorded(w quorum.Word) bool { return !g.members.Full(w.Replica, w.Incarnation) }
+func (g *Group) unrecorded(w quorum.Word) bool {
+	return !g.config.members.Full(w.Replica, w.Incarnation)
+}
 
 // trust notes the unrecorded disks in a quorum, unless it would stand without them. Proof against them may yet come.
 // It reports whether those notes are safe.
@@ -71,17 +73,17 @@ func (g *Group) trust(words []quorum.Word, index uint64) bool {
 	forgetful, _ := g.suspects(words)
 	safe := true
 	for _, w := range words {
-		if !g.isVoter(w.Replica) || !g.unrecorded(w) {
+		if !g.config.isVoter(w.Replica) || !g.unrecorded(w) {
 			continue
 		}
 		how := quorum.Shared
-		if forgetful.Has(g.members.Position(w.Replica)) {
+		if forgetful.Has(g.config.members.Position(w.Replica)) {
 			how = quorum.Wary
-		} else if forgetful|g.goneMembers()&g.members.Voters() != 0 {
+		} else if forgetful|g.goneMembers()&g.config.members.Voters() != 0 {
 			how = quorum.Sole
 		}
-		for _, recorded := range g.recordsOf(w.Replica) {
-			safe = g.env.Disks.Trust(g.memberStore(w.Replica), w.Incarnation, recorded, how) && safe
+		for _, recorded := range g.config.recordsOf(w.Replica) {
+			safe = g.env.Disks.Trust(g.config.memberStore(w.Replica), w.Incarnation, recorded, how) && safe
 		}
 	}
 	return safe
@@ -90,7 +92,7 @@ func (g *Group) trust(words []quorum.Word, index uint64) bool {
 // credible leaves out the words for which even a wide quorum cannot make up: a rival's, and those of disks
 // that are known to have forgotten, if there is more than one. A voter that is gone has forgotten all.
 func (g *Group) credible(words []quorum.Word) []quorum.Word {
-	c := g.members
+	c := g.config.members
 	forgetful, excluded := g.suspects(words)
 	if forgetful != 0 && (forgetful|g.goneMembers()&c.Voters()).Len() > 1 {
 		excluded |= forgetful
@@ -98,22 +100,22 @@ func (g *Group) credible(words []quorum.Word) []quorum.Word {
 	if excluded == 0 {
 		return words
 	}
-	return slices.DeleteFunc(slices.Clone(words), func(w quorum.Word) bool { return !g.isVoter(w.Replica) || excluded.Has(c.Position(w.Replica)) })
+	return slices.DeleteFunc(slices.Clone(words), func(w quorum.Word) bool { return !g.config.isVoter(w.Replica) || excluded.Has(c.Position(w.Replica)) })
 }
 
 // suspects returns the voters whose words are known not to follow some record of theirs, applied or logged.
 func (g *Group) suspects(words []quorum.Word) (forgetful, rivals quorum.Set) {
-	c := g.members
+	c := g.config.members
 	if g.env.Disks == nil || c.Voters().Len() == 1 {
 		return 0, 0
 	}
 	for _, w := range words {
-		if !g.isVoter(w.Replica) || w.Incarnation == 0 || c.Full(w.Replica, w.Incarnation) {
+		if !g.config.isVoter(w.Replica) || w.Incarnation == 0 || c.Full(w.Replica, w.Incarnation) {
 			continue
 		}
 		worst := quorum.Unproven
-		for _, recorded := range g.recordsOf(w.Replica) {
-			worst = max(worst, g.env.Disks.Descent(g.memberStore(w.Replica), w.Incarnation, recorded))
+		for _, recorded := range g.config.recordsOf(w.Replica) {
+			worst = max(worst, g.env.Disks.Descent(g.config.memberStore(w.Replica), w.Incarnation, recorded))
 		}
 		switch at := quorum.At(c.Position(w.Replica)); worst {
 		case quorum.Forgetful:
@@ -125,16 +127,6 @@ func (g *Group) suspects(words []quorum.Word) (forgetful, rivals quorum.Set) {
 	return forgetful, rivals
 }
 
-// recordsOf returns the incarnations of a replica that are applied or logged.
-func (g *Group) recordsOf(replica uint64) []uint64 {
-	state, changes := g.followed()
-	records := []uint64{state.IncarnationOf(replica)}
-	for _, c := range changes {
-		records = append(records, c.Record.Of(replica))
-	}
-	return slices.DeleteFunc(records, func(incarnation uint64) bool { return incarnation == 0 })
-}
-
 // The voter that heard two disks get further need not be the one that counts the votes, and its news may
 // come after its vote. So a candidate asks how far each recorded incarnation got, and each grant says.
 
@@ -143,8 +135,8 @@ func (g *Group) askReach() (asked []*wire.Reach) {
 	if g.env.Disks == nil {
 		return nil
 	}
-	for _, m := range g.members.Members {
-		for _, recorded := range g.recordsOf(m.Replica) {
+	for _, m := range g.config.members.Members {
+		for _, recorded := range g.config.recordsOf(m.Replica) {
 			asked = append(asked, &wire.Reach{Store: m.Store, Incarnation: recorded})
 		}
 	}
@@ -177,7 +169,7 @@ func (g *Group) carried(b ballot) bool {
 // has any data. A store that forgot a range after it had left or been merged away is never recorded in it, and
 // gets no tombstone. So it stays forgetful for good, and the candidate may be a second such store (R19).
 func (g *Group) hollow(b ballot) bool {
-	return !b.seconded && g.members.Count(b.words, 0, 0) == quorum.Enough && !g.enoughInFull(b.words, 0)
+	return !b.seconded && g.config.members.Count(b.words, 0, 0) == quorum.Enough && !g.enoughInFull(b.words, 0)
 }
 
 // wonHollow reports whether a campaign lacks nothing but a survey.
@@ -185,11 +177,11 @@ func (g *Group) wonHollow() bool { return g.hollow(g.ballots.preVotes) || g.holl
 
 // enoughInFull reports whether words would be a quorum without those that are unrecorded.
 func (g *Group) enoughInFull(words []quorum.Word, index uint64) bool {
-	return g.members.Count(slices.DeleteFunc(slices.Clone(words), g.unrecorded), index, 0) == quorum.Enough
+	return g.config.members.Count(slices.DeleteFunc(slices.Clone(words), g.unrecorded), index, 0) == quorum.Enough
 }
 
 func (g *Group) goneMembers() quorum.Set {
-	return g.members.Where(func(m quorum.Member) bool { return g.env.Gone(m.Store) })
+	return g.config.members.Where(func(m quorum.Member) bool { return g.env.Gone(m.Store) })
 }
 
 // recount is called after anything that may have made a quorum of the words in hand.
@@ -203,14 +195,14 @@ func (g *Group) recount() {
 
 // reachable returns a word for each member whose store answers.
 func (g *Group) reachable() (words []quorum.Word) {
-	for _, m := range g.members.Members {
+	for _, m := range g.config.members.Members {
 		words = append(words, quorum.Word{Replica: m.Replica, Incarnation: g.env.Peers.Incarnation(m.Store)})
 	}
 	return slices.DeleteFunc(words, func(w quorum.Word) bool { return w.Incarnation == 0 })
 }
 
 func (g *Group) senders(words []quorum.Word) quorum.Set {
-	return g.members.Where(func(m quorum.Member) bool {
+	return g.config.members.Where(func(m quorum.Member) bool {
 		return slices.ContainsFunc(words, func(w quorum.Word) bool { return w.Replica == m.Replica })
 	})
 }
@@ -218,7 +210,7 @@ func (g *Group) senders(words []quorum.Word) quorum.Set {
 // quorumReachable reports whether the stores that answer could elect and commit. If
 // they are a majority and could not, it notes whom the range is waiting for.
 func (g *Group) quorumReachable() bool {
-	c, answering := g.members, g.reachable()
+	c, answering := g.config.members, g.reachable()
 	words := g.credible(answering)
 	var awaited, old []uint64
 	verdict := c.Count(words, 0, g.goneMembers())
@@ -230,7 +222,7 @@ func (g *Group) quorumReachable() bool {
 		old = c.Stores(forgetful)
 	case verdict == quorum.IfSurveyed && !g.surveyed(words):
 		verdict, awaited = quorum.Short, g.unsurveyed()
-		if g.doubtful() && g.votes() {
+		if g.doubtful() && g.config.votes() {
 			awaited = append(awaited, g.env.Store)
 		}
 	case verdict == quorum.Enough && g.survey != nil && g.wonHollow(): // it asks on, since a voter may yet apply the split
@@ -280,7 +272,7 @@ func (g *Group) explainWait(awaited []uint64) string {
 	if len(awaited) == 0 {
 		return ""
 	}
-	restarted := g.members.Stores(g.members.Voters() & g.senders(slices.DeleteFunc(g.reachable(), func(w quorum.Word) bool { return !g.unrecorded(w) })))
+	restarted := g.config.members.Stores(g.config.members.Voters() & g.senders(slices.DeleteFunc(g.reachable(), func(w quorum.Word) bool { return !g.unrecorded(w) })))
 	const salvage = `; see "seam status", and if a disk is lost, "seam salvage"`
 	if slices.ContainsFunc(awaited, func(store uint64) bool { return slices.Contains(restarted, store) }) {
 		return fmt.Sprintf("%s may run on an old copy of its disk%s", nameStores(awaited), salvage)
@@ -294,4 +286,16 @@ func nameStores(stores []uint64) string {
 		names[i] = fmt.Sprint("node ", store)
 	}
 	return cmp.Or(strings.Join(names, " and "), "a node")
+}
+
+// recordable returns the members that answer, less any suspects for which the rest cannot make up. A logged record
+// may have committed unheard of, so every later disk of that store is judged by it, and the newest would seem old.
+func (g *Group) recordable() []quorum.Word {
+	answering := g.reachable()
+	forgetful, rivals := g.suspects(answering)
+	suspects := forgetful | rivals
+	if suspects == 0 || g.config.members.Count(g.credible(answering), 0, g.goneMembers()) != quorum.Short {
+		return answering
+	}
+	return slices.DeleteFunc(answering, func(w quorum.Word) bool { return suspects.Has(g.config.members.Position(w.Replica)) })
 }

@@ -63,7 +63,7 @@ func (g *Group) tickElection() {
 }
 
 func (g *Group) trustsLeader() bool {
-	store := g.storeOf(g.lead)
+	store := g.config.storeOf(g.lead)
 	unanswered := g.probedAt != 0 && g.clock.Due(g.probedAt+probeTimeout+g.env.Peers.Slack(store))
 	return store != 0 && !unanswered && g.env.Peers.Health(store) != peers.Silent && !g.tooSickToLead(store)
 }
@@ -84,15 +84,15 @@ func (g *Group) outdoesSick(store uint64) bool {
 func (g *Group) Healthy() bool { return g.env.Peers.Health(g.env.Store) > peers.Sick }
 
 func (g *Group) watchLeader() {
-	if g.sickPeer(g.storeOf(g.lead)) {
+	if g.sickPeer(g.config.storeOf(g.lead)) {
 		g.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better
 	}
 	probeAt := g.heardAt + commitOverdue
-	if g.log.lastIndex() <= g.log.meta.Commit && g.Recorded() {
+	if g.log.lastIndex() <= g.log.meta.Commit && g.config.Recorded() {
 		probeAt = (g.heardAt + max(idleProbeInterval, idleProbeQuiets*g.owner.QuietFor())).Truncate(idleProbeGrid)
 	}
 	if g.probedAt != 0 || g.clock.Due(probeAt) {
-		if g.Unrecorded() {
+		if g.config.Unrecorded() {
 			g.quorumReachable()
 		}
 		g.owner.CollectIfObsolete()
@@ -111,7 +111,7 @@ func (g *Group) ProbeLeader() {
 	}
 	if g.pokedAt == 0 || g.clock.Due(g.pokedAt+probeRetry) {
 		g.pokedAt = now
-		g.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead})
+		g.config.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead})
 		g.clock.WakeIn(probeRetry)
 	}
 }
@@ -132,7 +132,7 @@ func (g *Group) stagger() time.Duration {
 	voters := g.ReachableVoters()
 	wait := time.Duration(g.clock.Rand().Int64N(int64(campaignStagger / 3)))
 	self, _ := g.env.Cluster().Store(g.env.Store)
-	if self.Draining || self.Leaving || g.state.HasDiverged(g.id) || g.env.Space() != storeenv.Ample {
+	if self.Draining || self.Leaving || g.config.state.HasDiverged(g.id) || g.env.Space() != storeenv.Ample {
 		return wait + 2*CampaignRetry
 	}
 	if g.env.Peers.Pace(g.env.Store).Shed == 1 {
@@ -157,19 +157,19 @@ func (g *Group) campaign() {
 	g.owner.CollectIfObsolete()
 	g.learnFromDirectory()
 	switch {
-	case !g.votes() || !g.quorumReachable():
+	case !g.config.votes() || !g.quorumReachable():
 		g.pokeMembers()
-	case g.mayCampaign() && !g.awaitsTime():
+	case g.config.mayCampaign() && !g.awaitsTime():
 		g.seekPreVotes()
 	}
 }
 
 func (g *Group) pokeMembers() {
-	for _, m := range g.desc().GetMembers() {
+	for _, m := range g.config.desc().GetMembers() {
 		if m.Replica != g.id {
 			poke := &wire.Message{Kind: wire.Message_POKE, To: m.Replica}
 			g.log.tellCommitted(poke)
-			g.send(poke)
+			g.config.send(poke)
 		}
 	}
 }
@@ -187,12 +187,12 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 		g.deferred = &received{m, from}
 		g.forgetLeader() // it no longer thinks that it leads
 		return
-	case g.lead != 0 && g.outdoesSick(g.storeOf(g.lead)):
+	case g.lead != 0 && g.outdoesSick(g.config.storeOf(g.lead)):
 		// The sender knows whether the others can do without that store. This replica's
 		// descriptor may be old, or it may have none.
 	case g.lead != 0:
 		g.deferred = &received{m, from}
-		g.env.Peers.Doubt(g.storeOf(g.lead))
+		g.env.Peers.Doubt(g.config.storeOf(g.lead))
 		g.ProbeLeader()
 		return
 	case g.upToDate(m):

@@ -74,7 +74,7 @@ func (g *Group) firstEntry() []byte {
 
 // conversion returns nil unless the range may still have an earlier format, which must end before it takes a write (package legacy).
 func (g *Group) conversion() *wire.Convert {
-	if g.state.Legacy == nil {
+	if g.config.state.Legacy == nil {
 		return nil
 	}
 	now := g.env.Peers.Guess() // with no vote, this machine has the range's majority, and will go by its own clocks
@@ -86,7 +86,7 @@ func (g *Group) conversion() *wire.Convert {
 
 // awaitsTime puts off a campaign whose first entry would judge by the time what doubt is left, while another machine may yet tell it.
 func (g *Group) awaitsTime() bool {
-	if g.state.Legacy == nil || len(g.desc().Members) == 1 || g.env.Peers.Vote() {
+	if g.config.state.Legacy == nil || len(g.config.desc().Members) == 1 || g.env.Peers.Vote() {
 		return false
 	}
 	g.unsureSince = cmp.Or(g.unsureSince, g.clock.Now())
@@ -124,4 +124,29 @@ func ChangeIn(entry []byte) (*wire.Change, error) {
 		return nil, errors.New("a change that this version of Seam does not know")
 	}
 	return change, nil
+}
+
+// proposeRecord records the incarnations that the log lacks. It cannot wait for the
+// leader to commit an entry first, which may be impossible without it.
+func (g *Group) proposeRecord() {
+	g.leader.reviewing = false
+	record := &wire.Incarnations{}
+	state, changes := g.config.followed()
+	for _, heard := range g.recordable() {
+		newest := state.IncarnationOf(heard.Replica)
+		for _, c := range changes {
+			if logged := c.Record.Of(heard.Replica); logged != 0 {
+				newest = logged
+			}
+		}
+		if heard.Incarnation != newest {
+			record.Set(heard.Replica, heard.Incarnation)
+		}
+	}
+	if len(record.Members) == 0 {
+		return
+	}
+	if _, ok := g.ProposeChange(&wire.Change{Record: record}); ok {
+		g.HurryNotices()
+	}
 }

@@ -55,7 +55,7 @@ func (g *Group) takeHeartbeat(from Sender, m *wire.Message) {
 
 // noteLag records that the replica is far behind, unless it is a learner, of which that is expected.
 func (g *Group) noteLag() {
-	if m := g.desc().Replica(g.id); m != nil && !m.Learner {
+	if m := g.config.desc().Replica(g.id); m != nil && !m.Learner {
 		g.env.Peers.NoteLag()
 	}
 }
@@ -65,7 +65,7 @@ func (g *Group) noteLag() {
 // so nothing else would slow its leader. Only a replica with committed entries left to
 // apply drops any, so the wait ends whatever other ranges hold.
 func (g *Group) applyBacklogged(m *wire.Message) bool {
-	return len(m.Entries) > 0 && g.paused == nil && g.log.meta.Commit > g.log.applied.Index &&
+	return len(m.Entries) > 0 && g.config.paused == nil && g.log.meta.Commit > g.log.applied.Index &&
 		g.env.Log.Unreleased() > min(memory.PlanFor(g.env.Settings().NodeMemory).Unapplied, g.env.Settings().LogMaxBytes/2)
 }
 
@@ -94,11 +94,11 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 // because it is in the way of a snapshot that another range cannot do without.
 func (g *Group) AskToBePressed() {
 	if g.HasLeader() && g.leader == nil {
-		g.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead, Pressing: true})
+		g.config.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead, Pressing: true})
 	}
 }
 
 // AskToAdvance asks the leader to raise the closed timestamp.
 func (g *Group) AskToAdvance(to int64) {
-	g.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.lead, Timestamp: to})
+	g.config.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.lead, Timestamp: to})
 }

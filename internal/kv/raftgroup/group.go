@@ -3,9 +3,6 @@ package raftgroup
 import (
 	"sync/atomic"
 
-	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/cluster/quorum"
-	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
@@ -18,8 +15,6 @@ type Group struct {
 	awaited   atomic.Pointer[wait]
 	condition condition
 	phase     phase
-	// reloaded is set if the replica had data when the store started.
-	reloaded bool
 	// early holds the first messages that come while there is no run.
 	early []received
 }
@@ -27,41 +22,29 @@ type Group struct {
 // steady is the part of a group that every entry uses.
 type steady struct {
 	wiring
-	log Log
+	log    Log
+	config Config
 	// run is nil unless the phase is running or halting.
 	*run
 
-	// state is as of the log's applied entry.
-	state rangestate.State
-	// appliedMembers follows from state and changes. members, by which Raft counts, differs only if the replica is paused.
-	members, appliedMembers *quorum.Config
-	haltedBy                string
-	paused                  *pause
+	haltedBy string
 }
 
 // Init readies a zero Group, which must not be copied afterwards. Call Create, Load or LoadUninitialized next.
 func (g *Group) Init(env *storeenv.Env, host Host, owner Owner, clock *storeenv.Alarm, rangeID uint64) {
 	g.wiring = wiring{env: env, host: host, owner: owner, clock: clock, rangeID: rangeID}
 	g.log.init(&g.wiring)
-	g.recountMembers()
+	g.config.init(&g.wiring, &g.log)
 }
 
 // Log returns that part. Like the others it lasts as long as the group, and may be asked for from anywhere.
 func (g *Group) Log() *Log { return &g.log }
 
-// SetState must be called after every change to the range's replicated state.
-func (g *Group) SetState(state rangestate.State) {
-	g.state = state
-	g.recountMembers()
-}
+// Config returns that part.
+func (g *Group) Config() *Config { return &g.config }
 
 // ID is the replica's ID within its range. It may be called from anywhere.
 func (g *Group) ID() uint64 { return g.id }
-
-// Generation is that of the newest descriptor known to list the replica.
-func (g *Group) Generation() uint64 {
-	return max(g.log.meta.Generation, g.state.GetRange().GetGeneration())
-}
 
 // Term is the latest that the replica has seen.
 func (g *Group) Term() uint64 { return g.log.meta.Term }
@@ -83,13 +66,7 @@ func (g *Group) LeaderStore() uint64 {
 	if g.run == nil {
 		return 0
 	}
-	return g.storeOf(g.lead)
-}
-
-// desc is the descriptor by which Raft runs.
-func (g *Group) desc() *seampb.Descriptor {
-	state, _ := g.followed()
-	return state.GetRange()
+	return g.config.storeOf(g.lead)
 }
 
 // HasLoggedChanges reports whether LoggedChanges would yield any.

@@ -45,7 +45,7 @@ func (g *Group) lacksRoom() bool {
 		health := g.env.Peers.Health(m.Store)
 		return health != peers.Silent && health != peers.Exhausted
 	}
-	return !g.desc().HasMajority(notFull) || !g.desc().HasMajority(stores)
+	return !g.config.desc().HasMajority(notFull) || !g.config.desc().HasMajority(stores)
 }
 
 // CutOff reports whether the replica is out of touch with a majority, which may
@@ -54,27 +54,27 @@ func (g *Group) CutOff() bool {
 	if g.Leads() {
 		return !g.leader.quorum
 	}
-	return g.run != nil && g.state.Initialized() && g.lead == 0 && !g.members.Majority(g.membersAtLeast(peers.Sick))
+	return g.run != nil && g.config.state.Initialized() && g.lead == 0 && !g.config.members.Majority(g.membersAtLeast(peers.Sick))
 }
 
 // ReachableVoters returns the stores of the voters that answer.
 func (g *Group) ReachableVoters() []uint64 {
-	return slices.DeleteFunc(g.desc().Voters(), func(store uint64) bool { return g.env.Peers.Health(store) == peers.Silent })
+	return slices.DeleteFunc(g.config.desc().Voters(), func(store uint64) bool { return g.env.Peers.Health(store) == peers.Silent })
 }
 
 // membersAtLeast returns the members whose stores are in that health, or better.
 func (g *Group) membersAtLeast(health peers.Health) quorum.Set {
-	return g.members.Where(func(m quorum.Member) bool { return g.env.Peers.Health(m.Store) >= health })
+	return g.config.members.Where(func(m quorum.Member) bool { return g.env.Peers.Health(m.Store) >= health })
 }
 
 // enoughAtLeast reports whether the members in that health, or better, can commit by themselves.
 func (g *Group) enoughAtLeast(health peers.Health) bool {
-	return g.members.Majority(g.membersAtLeast(health) & g.countingInFull())
+	return g.config.members.Majority(g.membersAtLeast(health) & g.countingInFull())
 }
 
 // countingInFull returns the members that answer, as the incarnations that the range has recorded.
 func (g *Group) countingInFull() quorum.Set {
-	return g.members.Where(func(m quorum.Member) bool {
+	return g.config.members.Where(func(m quorum.Member) bool {
 		return m.Incarnation != 0 && m.Incarnation == g.env.Peers.Incarnation(m.Store)
 	})
 }
@@ -82,8 +82,8 @@ func (g *Group) countingInFull() quorum.Set {
 // outdone reports whether the members whose disks are better than a store's can commit by themselves.
 func (g *Group) outdone(store uint64) bool {
 	disk := g.env.Peers.Disk(store)
-	better := g.members.Where(func(m quorum.Member) bool { return g.env.Peers.Disk(m.Store).Outdoes(disk) })
-	return g.members.Majority(better & g.countingInFull())
+	better := g.config.members.Where(func(m quorum.Member) bool { return g.env.Peers.Disk(m.Store).Outdoes(disk) })
+	return g.config.members.Majority(better & g.countingInFull())
 }
 
 // outdoneBy reports whether a store has a better disk than this one.
@@ -94,10 +94,10 @@ func (g *Group) outdoneBy(store uint64) bool {
 // MajoritySync is how long to allow for a sync, on this disk and on the quickest others that make a majority with it.
 func (g *Group) MajoritySync() time.Duration {
 	answering, quickest := g.membersAtLeast(peers.Sick), g.SlowestSync()
-	for _, m := range g.members.Members {
+	for _, m := range g.config.members.Members {
 		limit := g.env.Peers.Disk(m.Store).Sync()
-		within := g.members.Where(func(o quorum.Member) bool { return g.env.Peers.Disk(o.Store).Sync() <= limit })
-		if g.members.Majority(within & answering) {
+		within := g.config.members.Where(func(o quorum.Member) bool { return g.env.Peers.Disk(o.Store).Sync() <= limit })
+		if g.config.members.Majority(within & answering) {
 			quickest = min(quickest, limit)
 		}
 	}
@@ -106,7 +106,7 @@ func (g *Group) MajoritySync() time.Duration {
 
 // SlowestSync is how long to allow for a sync, on the slowest disk of the members that answer.
 func (g *Group) SlowestSync() (slowest time.Duration) {
-	for _, m := range g.members.Members {
+	for _, m := range g.config.members.Members {
 		slowest = max(slowest, g.env.Peers.Disk(m.Store).Sync())
 	}
 	return slowest
@@ -126,7 +126,7 @@ func (g *Group) CaughtUp(replica uint64) bool {
 
 func (g *Group) caughtUp(f *follower) bool {
 	fresh := f.match+caughtUpWithin >= g.log.meta.Commit || f.match >= f.checkedLast && f.checkedLast > 0
-	return f.flowing && f.stuck == 0 && f.match+1 >= g.log.firstIndex() && fresh && g.members.Full(f.replica, f.incarnation)
+	return f.flowing && f.stuck == 0 && f.match+1 >= g.log.firstIndex() && fresh && g.config.members.Full(f.replica, f.incarnation)
 }
 
 // StalledFor is how long a learner has got nowhere. Waiting for a snapshot does
@@ -168,12 +168,12 @@ func (g *Group) noteCondition() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.behind, c.proposed, c.full = c.behind[:0], g.log.lastIndex(), l.full
-	if !g.Recorded() {
+	if !g.config.Recorded() {
 		c.behind = append(c.behind, g.env.Store)
 	}
 	for _, f := range l.followers {
-		recorded := g.members.Full(f.replica, g.env.Peers.Incarnation(f.store))
-		if g.env.Peers.Health(f.store) != peers.Healthy || !g.caughtUp(f) || !recorded || g.state.HasDiverged(f.replica) {
+		recorded := g.config.members.Full(f.replica, g.env.Peers.Incarnation(f.store))
+		if g.env.Peers.Health(f.store) != peers.Healthy || !g.caughtUp(f) || !recorded || g.config.state.HasDiverged(f.replica) {
 			c.behind = append(c.behind, f.store)
 		}
 	}

@@ -103,7 +103,7 @@ func runningGroup(t *testing.T) (*Group, *idle) {
 	g.Init(env, host, host, new(storeenv.NewAlarm(host, nil)), rangestate.FirstRange)
 	g.Create(1, &wire.Introduction{})
 	g.BeginInstall(rangestate.Origin, 0)
-	g.SetState(rangestate.Founded(&seampb.Descriptor{Id: g.rangeID, Members: []*seampb.Member{{Store: 1, Replica: 1}}}, 1))
+	g.config.SetState(rangestate.Founded(&seampb.Descriptor{Id: g.rangeID, Members: []*seampb.Member{{Store: 1, Replica: 1}}}, 1))
 	g.FinishInstall()
 	g.Resume(time.Hour)
 	return g, host

@@ -21,7 +21,7 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 		g.heed(g.log.noteAppended(2, 2, [][]byte{data}))
 	}
 	expect := func(when string, firstCounts, secondCounts bool) {
-		if c := g.Members(); c.Full(g.id, first) != firstCounts || c.Full(g.id, second) != secondCounts {
+		if c := g.config.Members(); c.Full(g.id, first) != firstCounts || c.Full(g.id, second) != secondCounts {
 			t.Errorf("%s, the members are %+v", when, c.Members)
 		}
 	}
@@ -30,7 +30,7 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 	expect("with the record logged", false, false)
 	logAtTwo(nil)
 	expect("with the record overwritten", true, false)
-	g.SetState(g.state.Apply(&wire.Change{Record: record}, g.log.applied))
+	g.config.SetState(g.config.state.Apply(&wire.Change{Record: record}, g.log.applied))
 	expect("with the record applied", false, true)
 }
 

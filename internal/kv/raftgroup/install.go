@@ -51,7 +51,7 @@ func (g *Group) BeginInstall(at rangestate.Position, term uint64) {
 // pins that it held (R18). Call Resume once the log is durable too.
 func (g *Group) FinishInstall() {
 	g.log.finishInstall()
-	g.recountMembers()
+	g.config.recount()
 }
 
 // Resume runs the group again, unless it had halted.
@@ -74,7 +74,7 @@ func (g *Group) FindLeader() {
 
 // AcknowledgeSnapshot tells the sender of an installed snapshot how far the log now reaches.
 func (g *Group) AcknowledgeSnapshot(h *wire.SnapshotHeader) {
-	if store := g.memberStore(h.From); store != 0 && g.run != nil && g.log.meta.Term == h.Term {
+	if store := g.config.memberStore(h.From); store != 0 && g.run != nil && g.log.meta.Term == h.Term {
 		g.answer(Sender{Store: store, Boot: h.FromBoot}, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: h.From, Term: h.Term, Index: h.Progress.Index})
 	}
 }

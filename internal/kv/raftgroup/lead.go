@@ -95,14 +95,14 @@ func (g *Group) beginLeading() {
 
 // trackMembers brings the followers into line with the descriptor.
 func (g *Group) trackMembers() {
-	l, desc := g.leader, g.desc()
+	l, desc := g.leader, g.config.desc()
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return desc.Replica(f.replica) == nil })
 	for _, m := range desc.Members {
 		if m.Replica != g.id && l.follower(m.Replica) == nil {
 			*l.addFollower() = follower{replica: m.Replica, store: m.Store, flow: flow{next: g.log.lastIndex()}, advancedAt: g.clock.Now()}
 		}
 	}
-	if !g.isVoter(l.transferee) {
+	if !g.config.isVoter(l.transferee) {
 		l.transferee = 0
 	}
 	g.countQuorum()
@@ -132,7 +132,7 @@ func (l *leader) follower(replica uint64) *follower {
 func (g *Group) followerChanged(c peers.Change) {
 	defer g.noteCondition()
 	g.countQuorum()
-	f := g.leader.follower(g.desc().OnStore(c.Store).Replica)
+	f := g.leader.follower(g.config.desc().OnStore(c.Store).Replica)
 	if f == nil {
 		return
 	}
@@ -218,7 +218,7 @@ func (g *Group) leavesBehind(f *follower) bool {
 	health := g.env.Peers.Health(f.store)
 	f.silent = health == peers.Silent
 	unwell := health == peers.Sick || health == peers.Exhausted
-	f.pressed = unwell && (g.clock.Now() < f.neededUntil || !g.desc().Replica(f.replica).Learner && !g.enoughAtLeast(peers.Healthy))
+	f.pressed = unwell && (g.clock.Now() < f.neededUntil || !g.config.desc().Replica(f.replica).Learner && !g.enoughAtLeast(peers.Healthy))
 	return health != peers.Healthy && !f.pressed
 }
 
@@ -235,14 +235,14 @@ func (g *Group) heartbeat(replica uint64) {
 	if f := g.leader.follower(replica); f != nil {
 		m := g.commitNotice(f)
 		m.Kind = wire.Message_HEARTBEAT
-		g.introduce(m)
-		g.send(m)
+		g.config.introduce(m)
+		g.config.send(m)
 	}
 }
 
 func (g *Group) notify(f *follower) {
 	if min(f.match, g.log.meta.Commit) > f.told || f.flowing && g.log.kept > f.toldKept {
-		g.send(g.commitNotice(f))
+		g.config.send(g.commitNotice(f))
 	}
 }
 
@@ -261,4 +261,10 @@ func (g *Group) HurryNotices() {
 			g.notify(f)
 		}
 	}
+}
+
+// reviewIncarnations has the leader compare its log with the stores that it hears.
+func (g *Group) reviewIncarnations() {
+	g.leader.reviewing = true
+	g.advanceSoon()
 }

@@ -54,7 +54,7 @@ func newTwins(t *testing.T, random *rand.Rand, members []*seampb.Member, terms [
 			conf.VotersOutgoing = append(conf.VotersOutgoing, m.Replica)
 		}
 	}
-	g.SetState(state)
+	g.config.SetState(state)
 	g.log.promise(term, 0)
 
 	storage := raft.NewMemoryStorage()

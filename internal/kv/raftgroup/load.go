@@ -22,10 +22,11 @@ func (g *Group) LoadUninitialized() error {
 // Load takes up the log after the replica's durable state, which is the authority (R18).
 // It finds the changes in the log's tail, and with them R9's pins.
 func (g *Group) Load(applied rangestate.Position) error {
-	if err := g.log.load(g.desc(), applied); err != nil {
+	if err := g.log.load(g.config.desc(), applied); err != nil {
 		return err
 	}
-	g.id, g.reloaded = g.log.meta.Replica, true
+	g.id = g.log.meta.Replica
+	g.config.noteReloaded()
 	return g.log.visitUnapplied(func(at rangestate.Position, entry []byte) bool {
 		g.heed(g.log.noteAppended(at.Index, at.Term, [][]byte{entry}))
 		return true

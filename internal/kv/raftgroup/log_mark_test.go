@@ -35,7 +35,7 @@ func TestRestartCommitsJustWhatThisIncarnationHadApplied(t *testing.T) {
 		g := &Group{}
 		old.env.Incarnation = incarnation
 		g.Init(old.env, host, host, old.clock, old.rangeID)
-		g.SetState(old.state)
+		g.config.SetState(old.config.state)
 		if err := g.Load(at); err != nil || g.Committed() != at.Index+gained {
 			t.Errorf("incarnation %d knows %d more entries to be committed (error: %v)", incarnation, g.Committed()-at.Index, err)
 		}

@@ -92,7 +92,7 @@ func TestLoadResetsALogThatAnInstallLeftBehind(t *testing.T) {
 
 		g, installed := &Group{}, rangestate.Position{Index: at.Index + ahead, Term: 7}
 		g.Init(old.env, host, host, old.clock, old.rangeID)
-		g.SetState(old.state)
+		g.config.SetState(old.config.state)
 		if err := g.Load(installed); err != nil {
 			t.Fatal(err)
 		}
@@ -104,9 +104,9 @@ func TestLoadResetsALogThatAnInstallLeftBehind(t *testing.T) {
 
 func TestReplicaTellsTheMembersThatItHasLogged(t *testing.T) {
 	g, _ := ofThree(t)
-	change := &wire.Change{Generation: g.desc().Generation, Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 9}}
+	change := &wire.Change{Generation: g.config.desc().Generation, Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 9}}
 	hear(g, &wire.Message{From: 2, Term: 5, Index: g.log.applied.Index, LogTerm: g.log.applied.Term, EntriesTerm: 5, Entries: [][]byte{wire.EncodeAfter(changeTag, change)}})
-	if g.desc().OnStore(9) != nil || g.LoggedRange().OnStore(9) == nil {
-		t.Errorf("it has applied %v, and logged %v", g.desc(), g.LoggedRange())
+	if g.config.desc().OnStore(9) != nil || g.config.LoggedRange().OnStore(9) == nil {
+		t.Errorf("it has applied %v, and logged %v", g.config.desc(), g.config.LoggedRange())
 	}
 }

@@ -22,7 +22,7 @@ func (g *Group) Step(from Sender, m *wire.Message) {
 		if len(g.early) < maxEarly {
 			g.early = append(g.early, received{m.CloneVT(), from}) // one from a frame does not last
 		}
-	case !g.recognize(from.Store, m.From):
+	case !g.config.recognize(from.Store, m.From):
 	case m.Kind != wire.Message_POKE && m.Kind != wire.Message_ADVANCE:
 		g.stepRaft(from, m)
 	case !g.Leads():
@@ -34,31 +34,6 @@ func (g *Group) Step(from Sender, m *wire.Message) {
 	default:
 		g.owner.AdvanceTo(m.Timestamp)
 	}
-}
-
-// recognize reports whether to listen to a replica. One that was removed is told
-// so; one that is newer than the descriptor is remembered, so it can be answered.
-func (g *Group) recognize(store, replica uint64) bool {
-	if listed := g.memberStore(replica); listed != 0 {
-		return listed == store && replica != g.id
-	}
-	if replica < g.desc().GetNextReplica() {
-		g.tell(store, &wire.Control{News: g.owner.Route()})
-		return false
-	}
-	if g.unlisted == nil {
-		g.unlisted = map[uint64]uint64{}
-	}
-	g.unlisted[replica] = store
-	return replica != 0 && replica != g.id
-}
-
-// storeOf returns the store of a replica, or 0.
-func (g *Group) storeOf(replica uint64) uint64 {
-	if store := g.memberStore(replica); store != 0 {
-		return store
-	}
-	return g.unlisted[replica]
 }
 
 // stepRaft takes a message that has a term.
@@ -108,20 +83,4 @@ func (g *Group) enterTermOf(m *wire.Message) bool {
 		g.follow(m.Term, 0)
 	}
 	return m.Term == g.log.meta.Term
-}
-
-// introduce lets the receiver create its replica, if it has none yet.
-func (g *Group) introduce(m *wire.Message) {
-	desc := g.desc()
-	if member := desc.Replica(m.To); member != nil {
-		m.Introduction = &wire.Introduction{Start: desc.Start, Generation: desc.Generation, Learner: member.Learner}
-	}
-}
-
-// send sends a message to the replica that it names, if its store is known.
-func (g *Group) send(m *wire.Message) {
-	if store := g.storeOf(m.To); store != 0 {
-		m.Range, m.From = g.rangeID, g.id
-		g.host.Send(store, m)
-	}
 }

@@ -39,7 +39,7 @@ func (g *Group) noteStep(since time.Duration) {
 		g.stepEnded, g.stepsTook = now, [2]time.Duration{g.stepsTook[1], now - since}
 	}
 	borneOut := g.stepsTook[0]
-	for _, m := range g.members.Members {
+	for _, m := range g.config.members.Members {
 		if m.Store != g.env.Store {
 			borneOut = max(borneOut, g.env.Peers.Disk(m.Store).Sync())
 		}

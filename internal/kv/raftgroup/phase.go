@@ -54,10 +54,6 @@ const haltedCheck = 5 * time.Second
 type run struct {
 	pulse
 	election
-	// unsyncedRecords counts the applied records of this incarnation that the log does not yet show to be committed.
-	unsyncedRecords int
-	// unlisted are the stores of senders that the descriptor does not list.
-	unlisted map[uint64]uint64
 	// unsyncedSteps counts the steps of elections that wait for the log.
 	unsyncedSteps int
 	ballots       ballots
@@ -108,6 +104,7 @@ func (g *Group) stop() {
 		return
 	}
 	g.log.end()
+	g.config.end()
 	if g.run = nil; g.phase == halting {
 		g.become(halted)
 	} else {
@@ -169,7 +166,7 @@ func (g *Group) Tick() (leading bool) {
 			l.recountAt = 0
 			g.countAcks()
 		}
-		if g.tickFollowers(); g.paused != nil {
+		if g.tickFollowers(); g.config.paused != nil {
 			g.giveWay()
 		}
 		return true
@@ -181,7 +178,7 @@ func (g *Group) Tick() (leading bool) {
 
 // PeerChanged takes a change in a store's health, and reports whether it calls for a Tick.
 func (g *Group) PeerChanged(c peers.Change) bool {
-	switch member := g.desc().OnStore(c.Store) != nil; {
+	switch member := g.config.desc().OnStore(c.Store) != nil; {
 	case g.run == nil, g.leader != nil && !member:
 		return false
 	case g.leader != nil:
@@ -190,7 +187,7 @@ func (g *Group) PeerChanged(c peers.Change) bool {
 		if c.Health != peers.Silent && member {
 			g.campaigns, g.campaignAt = 0, g.clock.Now()+g.stagger()
 		}
-	case g.storeOf(g.lead) != c.Store:
+	case g.config.storeOf(g.lead) != c.Store:
 		return false
 	case c.Restarted:
 		g.forgetLeader()

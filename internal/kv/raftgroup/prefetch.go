@@ -16,7 +16,7 @@ func (g *Group) Prefetch(depth int) {
 	case g.run == nil:
 	case depth == 1:
 		prefetch.Value(g.log.entries)
-		prefetch.Value(g.members)
+		prefetch.Value(g.config.members)
 		prefetch.Value(g.leader)
 	case depth == 2:
 		if g.log.entries.PrefetchEnds(); g.leader != nil && len(g.leader.followers) > len(g.leader.room) {

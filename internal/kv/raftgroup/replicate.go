@@ -120,7 +120,7 @@ func (g *Group) sendEntries(f *follower) bool {
 		g.Halt(f.next+uint64(i), ErrAltered)
 		return false
 	}
-	if len(m.Entries[0]) > maxSendable && f.next > g.log.meta.Commit && g.members.Voters().Len() > 1 { // likewise
+	if len(m.Entries[0]) > maxSendable && f.next > g.log.meta.Commit && g.config.members.Voters().Len() > 1 { // likewise
 		g.Halt(f.next, errUnsendable)
 		return false
 	}
@@ -142,7 +142,7 @@ func (g *Group) sendAppend(f *follower, m *wire.Message, after uint64) {
 	if f.flowing {
 		f.told, f.toldKept = max(f.told, min(m.Commit, after+uint64(len(m.Entries)))), m.Kept
 	} else {
-		g.introduce(m)
+		g.config.introduce(m)
 	}
 	if f.flowing && len(m.Entries) > 0 {
 		g.host.Link(f.store, g.rangeID).send(g, m)
@@ -221,7 +221,7 @@ func (g *Group) takeAck(f *follower, index uint64) {
 func (g *Group) followIncarnation(f *follower, incarnation uint64) {
 	f.interrupt()
 	f.incarnation, f.match, f.told = incarnation, 0, 0
-	if !g.members.Full(f.replica, incarnation) {
+	if !g.config.members.Full(f.replica, incarnation) {
 		g.reviewIncarnations()
 	}
 }

@@ -51,15 +51,15 @@ func TestNoCampaignWithAChangeOfMembersUnapplied(t *testing.T) {
 	g, host := ofThree(t)
 	at, change := g.log.applied, wire.EncodeAfter(changeTag, addLearner)
 	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{change}})
-	if !g.mayCampaign() {
+	if !g.config.mayCampaign() {
 		t.Error("it may not campaign, though the change is only logged")
 	}
 	g.seekPreVotes()
-	if g.LearnCommitted(g.log.lastEntry()); g.mayCampaign() || g.ballots.preVotes.term != 0 {
+	if g.LearnCommitted(g.log.lastEntry()); g.config.mayCampaign() || g.ballots.preVotes.term != 0 {
 		t.Error("it campaigns by the old members")
 	}
 	host.sync(math.MaxInt)
-	if applyAll(g); !g.mayCampaign() {
+	if applyAll(g); !g.config.mayCampaign() {
 		t.Error("it may not campaign, though the change is applied")
 	}
 }

@@ -45,14 +45,14 @@ func (g *Group) heirWithoutTail() (heir *follower) {
 
 // electableWithoutTail reports whether a follower is an exhausted voter that lacks some of the tail, and that a majority could elect.
 func (g *Group) electableWithoutTail(heir *follower) bool {
-	if !g.isVoter(heir.replica) || g.env.Peers.Health(heir.store) != peers.Exhausted || heir.reach() < g.log.meta.Commit || heir.reach() == g.log.lastIndex() {
+	if !g.config.isVoter(heir.replica) || g.env.Peers.Health(heir.store) != peers.Exhausted || heir.reach() < g.log.meta.Commit || heir.reach() == g.log.lastIndex() {
 		return false
 	}
-	backers := g.members.Where(func(m quorum.Member) bool {
+	backers := g.config.members.Where(func(m quorum.Member) bool {
 		f := g.leader.follower(m.Replica)
 		return f != nil && f.reach() <= heir.reach()
 	})
-	return g.members.Majority(backers & g.membersAtLeast(peers.Sick) & g.countingInFull())
+	return g.config.members.Majority(backers & g.membersAtLeast(peers.Sick) & g.countingInFull())
 }
 
 // reach is about where its log ends. One that takes no entry of a new leader never matches any.

@@ -7,7 +7,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -41,7 +40,7 @@ type catchUp struct {
 // needsSnapshotSince returns 0 for a follower that the log can serve.
 func (g *Group) needsSnapshotSince(f *follower) time.Duration {
 	switch {
-	case g.appliedMembers.Position(f.replica) < 0: // a paused leader's data is from before it was a member
+	case g.config.appliedMembers.Position(f.replica) < 0: // a paused leader's data is from before it was a member
 		return 0
 	case !g.owner.MaySendSnapshot(f.replica):
 		return 0
@@ -57,30 +56,24 @@ func (g *Group) considerSnapshot(f *follower) {
 	if f.offered || f.neededAt == 0 && f.stuck == 0 {
 		return
 	}
-	if !g.mayReplace(g.id, f.replica) && g.Needs(f.store) {
+	if !g.config.mayReplace(g.id, f.replica) && g.Needs(f.store) {
 		g.giveWayToASender(f)
 	}
 	since := g.needsSnapshotSince(f)
 	if since != 0 && g.owner.SplitsFirst() && g.clock.Now() < since+splitGrace {
 		return
 	}
-	if since != 0 && (g.desc().Replica(f.replica).Learner || g.clock.Now() >= since+voterGrace) {
+	if since != 0 && (g.config.desc().Replica(f.replica).Learner || g.clock.Now() >= since+voterGrace) {
 		f.offered = true
 		g.owner.OfferSnapshot(f.store)
 	}
-}
-
-// mayReplace reports whether no verdict, applied or logged, keeps one replica's data from replacing another's (R22).
-func (g *Group) mayReplace(source, target uint64) bool {
-	return g.state.MayReplace(source, target) &&
-		!slices.ContainsFunc(g.log.changes, func(c loggedChange) bool { return rangestate.ForbidsReplacing(c.Change, source, target) })
 }
 
 // giveWayToASender is for a leader that can commit nothing until a follower has had a snapshot, and may send it none.
 // Its controller makes no transfer without a commit, so it asks a voter that may send one to take over.
 func (g *Group) giveWayToASender(needy *follower) {
 	for _, f := range g.leader.followers {
-		if f != needy && g.isVoter(f.replica) && f.match == g.log.lastIndex() && g.mayReplace(f.replica, needy.replica) {
+		if f != needy && g.config.isVoter(f.replica) && f.match == g.log.lastIndex() && g.config.mayReplace(f.replica, needy.replica) {
 			g.askToLead(f)
 			return
 		}
@@ -90,7 +83,7 @@ func (g *Group) giveWayToASender(needy *follower) {
 // SnapshotIsDue reports whether a voter that has yet to follow this leader needs a snapshot, and its store is fit to take one.
 // A refused one is still due, since a right half's is refused until the left half has caught up.
 func (g *Group) SnapshotIsDue() bool {
-	return slices.ContainsFunc(g.desc().Members, func(m *seampb.Member) bool {
+	return slices.ContainsFunc(g.config.desc().Members, func(m *seampb.Member) bool {
 		f := g.followerOn(m.Store)
 		return f != nil && !m.Learner && !f.cramped && f.match == 0 && (f.neededAt != 0 || f.failures > 0) &&
 			g.env.Peers.Health(m.Store) == peers.Healthy
@@ -101,7 +94,7 @@ func (g *Group) followerOn(store uint64) *follower {
 	if !g.Leads() {
 		return nil
 	}
-	return g.leader.follower(g.desc().OnStore(store).GetReplica())
+	return g.leader.follower(g.config.desc().OnStore(store).GetReplica())
 }
 
 // BeginSending returns Raft's part of the header of a snapshot that was offered, or nil if
@@ -118,14 +111,14 @@ func (g *Group) BeginSending(store uint64) *wire.SnapshotHeader {
 // Needs reports whether a leader can commit nothing until a store's replica has had a snapshot.
 func (g *Group) Needs(store uint64) bool {
 	f := g.followerOn(store)
-	if f == nil || !g.isVoter(f.replica) {
+	if f == nil || !g.config.isVoter(f.replica) {
 		return false
 	}
 	able := slices.DeleteFunc(g.reachable(), func(w quorum.Word) bool {
 		other := g.leader.follower(w.Replica)
 		return other == f || other != nil && (other.neededAt != 0 || other.stuck != 0)
 	})
-	return f.pressed || g.members.Count(g.credible(able), 0, g.goneMembers()) == quorum.Short
+	return f.pressed || g.config.members.Count(g.credible(able), 0, g.goneMembers()) == quorum.Short
 }
 
 // StepDownWithout ends the term of a leader that can commit nothing until a store has had a snapshot, and reports whether it did.

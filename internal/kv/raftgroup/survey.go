@@ -40,7 +40,7 @@ type survey struct {
 // surveyed reports whether a survey that began after these words were heard has
 // passed. If none has, it keeps one going, and recount follows when it does.
 func (g *Group) surveyed(words []quorum.Word) bool {
-	generation := g.desc().Generation
+	generation := g.config.desc().Generation
 	if g.survey == nil || g.survey.generation != generation {
 		g.survey = &survey{generation: generation}
 	}
@@ -62,7 +62,7 @@ func (g *Group) surveyed(words []quorum.Word) bool {
 // unsurveyed returns the stores that have yet to answer. The voters are among them even before gossip
 // has named them, so a store that knows too few others finds that out from their rosters.
 func (g *Group) unsurveyed() []uint64 {
-	stores := append(g.env.Cluster().IDs(), g.members.Stores(g.members.Voters())...)
+	stores := append(g.env.Cluster().IDs(), g.config.members.Stores(g.config.members.Voters())...)
 	slices.Sort(stores)
 	return slices.DeleteFunc(slices.Compact(stores), func(store uint64) bool {
 		return store == g.env.Store || g.survey.clear[store] || g.env.Gone(store)
@@ -75,8 +75,8 @@ func (g *Group) tickSurvey() {
 	if s == nil || s.passed || !g.clock.Due(s.askAt) {
 		return
 	}
-	needed := g.wonHollow() || g.members.Count(g.credible(g.reachable()), 0, g.goneMembers()) == quorum.IfSurveyed
-	if s.generation != g.desc().Generation || !needed {
+	needed := g.wonHollow() || g.config.members.Count(g.credible(g.reachable()), 0, g.goneMembers()) == quorum.IfSurveyed
+	if s.generation != g.config.desc().Generation || !needed {
 		g.survey = nil
 		return
 	}
@@ -114,13 +114,13 @@ func (g *Group) TakeSurveyAnswer(store uint64, answer *wire.Survey) {
 }
 
 func (g *Group) waitsAlone() bool {
-	return g.members.Voters().Len() == 1 && g.survey.asked <= aloneRounds
+	return g.config.members.Voters().Len() == 1 && g.survey.asked <= aloneRounds
 }
 
 // doubtful reports whether the range has one voter, or its first two, which may have brought in stores which nobody here has heard of.
 func (g *Group) doubtful() bool {
-	sole := g.members.Voters().Len() == 1
-	return (sole || g.members.Young()) && g.env.Doubtful != nil && g.env.Doubtful(sole)
+	sole := g.config.members.Voters().Len() == 1
+	return (sole || g.config.members.Young()) && g.env.Doubtful != nil && g.env.Doubtful(sole)
 }
 
 func (g *Group) concludeSurvey() {

@@ -54,7 +54,7 @@ func TestSurveyFailsOnANewerDescriptor(t *testing.T) {
 	g, answer := surveyingGroup(t)
 	words := []quorum.Word{{Replica: 1, Incarnation: 2}}
 	g.surveyed(words)
-	if answer(&seampb.Descriptor{Id: 7, Generation: g.desc().Generation + 1, Members: []*seampb.Member{{Store: 2, Replica: 2}}}); g.surveyed(words) {
+	if answer(&seampb.Descriptor{Id: 7, Generation: g.config.desc().Generation + 1, Members: []*seampb.Member{{Store: 2, Replica: 2}}}); g.surveyed(words) {
 		t.Error("it passed")
 	}
 }

@@ -29,13 +29,6 @@ func (b *ballots) grantedBy(response wire.Message_Kind) *ballot {
 	return &b.votes
 }
 
-// mayCampaign reports whether the replica is a voter that knows who the voters are. Had it yet to
-// follow a committed change of members, it could be two configurations behind.
-func (g *Group) mayCampaign() bool {
-	_, changes := g.followed()
-	return g.votes() && !slices.ContainsFunc(changes, func(c loggedChange) bool { return c.Members != nil && c.index <= g.log.meta.Commit })
-}
-
 // seekVotes asks for votes in a new term. The requests wait for the log, so no restart
 // forgets the term, or the entries, that a vote may be given for (R34).
 func (g *Group) seekVotes() {
@@ -58,12 +51,12 @@ func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 	g.log.afterSync(func() { // its own vote counts like any other
 		g.takeGrant(response, term, quorum.Word{Replica: g.id, Incarnation: g.env.Incarnation})
 	})
-	for i, member := range g.members.Members {
-		if member.Replica != g.id && g.members.Voters().Has(i) {
+	for i, member := range g.config.members.Members {
+		if member.Replica != g.id && g.config.members.Voters().Has(i) {
 			m := &wire.Message{Kind: request, To: member.Replica, Term: term, Index: last.Index, LogTerm: last.Term, Reach: g.askReach()}
-			g.introduce(m)
+			g.config.introduce(m)
 			g.log.tellCommitted(m)
-			g.send(m)
+			g.config.send(m)
 		}
 	}
 }
@@ -95,7 +88,7 @@ func (g *Group) answerPreVote(from Sender, m *wire.Message) {
 // upToDate reports whether a candidate's log has all that this one may have helped to commit.
 // A restored disk has forgotten some of that, but a newer descriptor can show it (R19).
 func (g *Group) upToDate(request *wire.Message) bool {
-	last, committed := &wire.Position{Index: request.Index, Term: request.LogTerm}, g.newerChange()
+	last, committed := &wire.Position{Index: request.Index, Term: request.LogTerm}, g.config.newerChange()
 	return !last.Before(g.log.lastEntry()) && (committed == nil || !last.Before(committed))
 }
 

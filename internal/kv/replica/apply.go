@@ -95,7 +95,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 		return err
 	}
 	if r.machine.State != before {
-		r.raft.SetState(r.machine.State)
+		r.raft.Config().SetState(r.machine.State)
 	}
 	if result.Changed {
 		r.followChange(e.Change)
@@ -125,7 +125,7 @@ func (r *Replica) followChange(c *wire.Change) {
 		r.logger().Info("merge aborted", "right", c.Abort.Right)
 	case c.GrantIds != nil && r.raft.Serving(): // a block that is lost is never missed
 		first := r.machine.State.NextRangeId - rangestate.IDBlock
-		if !r.raft.NeverWentBack() {
+		if !r.raft.Config().NeverWentBack() {
 			first = r.env.DrawRangeIDs(first, rangestate.IDBlock)
 		}
 		r.host.GrantIDs(c.GrantIds.Store, &wire.IDGrant{Boot: c.GrantIds.Boot, First: first, Limit: first + rangestate.IDBlock})

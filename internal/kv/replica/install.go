@@ -37,7 +37,7 @@ func (r *Replica) beginInstall(w apply.MetaWriter, in installation) {
 	r.raft.BeginInstall(in.at, in.leaderTerm)
 	r.become(lifecycle.Installing)
 	r.machine.Install(in.state, in.data)
-	r.raft.SetState(in.state)
+	r.raft.Config().SetState(in.state)
 	r.gc.collectedTo = 0
 	r.meter.NoteMarks(r.env.Peers.Witnessed())
 	r.restrict()

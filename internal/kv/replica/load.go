@@ -49,7 +49,7 @@ func loadInitialized(env *Env, host Host, state rangestate.State) (*Replica, err
 	if err := errors.Join(err, r.checker.Load()); err != nil {
 		return nil, err
 	}
-	r.raft.SetState(state)
+	r.raft.Config().SetState(state)
 	r.become(lifecycle.Installing)
 	r.become(r.settledState())
 	if err := r.raft.Load(applied); err != nil {

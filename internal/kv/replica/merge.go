@@ -82,7 +82,7 @@ func (r *Replica) applyCommit(b *mvcc.Batch, merged rangestate.State, c *wire.Co
 	if err := r.machine.Merge(merged, &right.machine); err != nil {
 		return err
 	}
-	r.raft.SetState(r.machine.State)
+	r.raft.Config().SetState(r.machine.State)
 	r.gc.collectedTo = min(r.gc.collectedTo, right.gc.collectedTo)
 	r.checker.DescendFrom(r.checker, right.checker)
 	r.meter.NoteMerge(&right.meter)

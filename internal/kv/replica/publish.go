@@ -82,15 +82,15 @@ func (r *Replica) newView() *lifecycle.View {
 		Locks: r.machine.Data.Locks, Recall: r.machine.Data.Recall(),
 	}
 	v.Advance(r.progress())
-	v.Members, v.Halted, v.Latest = r.raft.Members(), r.raft.Halted(), r.raft.Latest()
-	v.PassedOver, v.SplitOff = r.raft.Followed()
-	v.Unrecorded, v.Contested = r.raft.Unrecorded(), r.contested()
-	if v.LoggedMemberChanges = r.raft.LoggedMemberChanges(); v.LoggedMemberChanges > 0 {
-		v.LoggedRange = r.raft.LoggedRange()
+	v.Members, v.Halted, v.Latest = r.raft.Config().Members(), r.raft.Halted(), r.raft.Config().Latest()
+	v.PassedOver, v.SplitOff = r.raft.Config().Followed()
+	v.Unrecorded, v.Contested = r.raft.Config().Unrecorded(), r.contested()
+	if v.LoggedMemberChanges = r.raft.Config().LoggedMemberChanges(); v.LoggedMemberChanges > 0 {
+		v.LoggedRange = r.raft.Config().LoggedRange()
 	}
 	if r.raft.Running() {
 		v.Leader = r.raft.LeaderStore()
-		v.Trusted = r.raft.Recorded() && !r.diverged()
+		v.Trusted = r.raft.Config().Recorded() && !r.diverged()
 		v.Serving = r.raft.Serving()
 	}
 	return v

@@ -15,7 +15,7 @@ func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int
 		return err
 	}
 	desc := state.Range
-	r.raft.SetState(r.machine.State)
+	r.raft.Config().SetState(r.machine.State)
 
 	right, err := owners.RightHalf(desc)
 	if err != nil {

@@ -60,7 +60,7 @@ func (s *Store) haltAgain(failures []*ReplicaError) {
 		switch r := s.index.get(f.Range); {
 		case r == nil || r.ID() != f.Replica:
 		case damaged:
-			r.Raft().Pause()
+			r.Raft().Config().Pause()
 		default:
 			r.Raft().Halt(r.Raft().Applied().Index+1, f.Err)
 		}

@@ -14,10 +14,10 @@ const newcomer = 99
 // pausedInAMove returns replica 1 of three, paused, with a committed move from a store to store 9 in its log.
 func pausedInAMove(t *testing.T, from uint64) (*Group, *idle) {
 	g, host := ofThree(t)
-	g.Pause()
+	g.config.Pause()
 	record := &wire.Incarnations{}
 	record.Set(newcomer, 1)
-	state, at := g.state, g.log.applied
+	state, at := g.config.state, g.log.applied
 	m := &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5}
 	for _, c := range []*wire.Change{
 		{Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 9}},
@@ -33,18 +33,18 @@ func pausedInAMove(t *testing.T, from uint64) (*Group, *idle) {
 	}
 	hear(g, m)
 	host.sync(math.MaxInt)
-	if g.mayCampaign() {
+	if g.config.mayCampaign() {
 		t.Error("it may campaign before it has followed the move")
 	}
-	if g.PassOver(); g.Latest().OnStore(from) != nil {
-		t.Fatalf("its latest descriptor is %v", g.Latest())
+	if g.PassOver(); g.config.Latest().OnStore(from) != nil {
+		t.Fatalf("its latest descriptor is %v", g.config.Latest())
 	}
 	return g, host
 }
 
 func TestPausedReplicaIsElectedOnlyByTheLatestVoters(t *testing.T) {
 	g, host := pausedInAMove(t, 3)
-	if !g.mayCampaign() {
+	if !g.config.mayCampaign() {
 		t.Fatal("it may not campaign")
 	}
 	g.seekVotes()
@@ -67,10 +67,10 @@ func TestPausedReplicaIsElectedOnlyByTheLatestVoters(t *testing.T) {
 // Its data is still that of a member, and only a newer descriptor can dismiss it.
 func TestPausedReplicaThatWasReplacedStandsNoMore(t *testing.T) {
 	g, _ := pausedInAMove(t, 1)
-	if g.mayCampaign() {
+	if g.config.mayCampaign() {
 		t.Error("it may campaign")
 	}
-	if g.Removed() || g.Generation() != g.state.Range.Generation || g.Members().Position(newcomer) >= 0 {
+	if g.Removed() || g.config.Generation() != g.config.state.Range.Generation || g.config.Members().Position(newcomer) >= 0 {
 		t.Error("it takes what it has passed over for applied")
 	}
 }
