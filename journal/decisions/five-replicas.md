@@ -23,7 +23,7 @@ A range's fourth and fifth voters wait, as a replacement does, until another rep
 ## Reads
 
 With three voters, a read's answer and one witness are a majority. With five it takes two, so a claim says how many more it needs and the client asks them all at once.
-It is still one round trip. [The rule for whom to count](../../internal/kv/raftgroup/count.go) was already right for five.
+It is still one round trip. [The rule for whom to count](../../internal/kv/raftgroup/tally.go) was already right for five.
 
 The round of [high-water marks](gathered-marks.md) counted two stores together unless one disowned the other. With five, each pair among three has to be checked.
 

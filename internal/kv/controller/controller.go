@@ -36,7 +36,6 @@ type Group interface {
 	StepDownIfStuck()
 	StepDownWithout(store uint64) bool
 	HasQuorum() bool
-	ReachableVoters() []uint64
 	CaughtUp(replica uint64) bool
 	LacksLog(replica uint64) bool
 	LacksRoom(replica uint64) bool
@@ -47,6 +46,9 @@ type Group interface {
 	TransferLeadership(replica uint64)
 	CancelTransfer()
 }
+
+// Tally is that part of the group.
+type Tally interface{ ReachableVoters() []uint64 }
 
 // Range is the leader's replica.
 type Range interface {
@@ -140,6 +142,7 @@ type Config struct {
 	Host   Host
 	Clock  *storeenv.Alarm
 	Group  Group
+	Tally  Tally
 	Range  Range
 	Meter  *Meter
 }
@@ -153,6 +156,7 @@ type Controller struct {
 	host     Host
 	clock    *storeenv.Alarm
 	group    Group
+	tally    Tally
 	replica  Range
 	meter    *Meter
 
@@ -188,7 +192,7 @@ type Controller struct {
 func New(c Config) *Controller {
 	now := c.Clock.Now()
 	return &Controller{
-		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, group: c.Group, replica: c.Range, meter: c.Meter,
+		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, group: c.Group, tally: c.Tally, replica: c.Range, meter: c.Meter,
 		since: now, sources: map[uint64]*wire.Digest{}, moves: moves{settledAt: now + reconcileInterval/2},
 	}
 }

@@ -52,7 +52,7 @@ func (ctl *Controller) driveMerge() {
 		return
 	}
 	commit := ctl.replica.FrozenRight(attempt)
-	missing := slices.DeleteFunc(ctl.group.ReachableVoters(), func(store uint64) bool {
+	missing := slices.DeleteFunc(ctl.tally.ReachableVoters(), func(store uint64) bool {
 		return store == ctl.env.Store || slices.Contains(d.frozen, store)
 	})
 	frozen := func(m *seampb.Member) bool { return m.Store == ctl.env.Store || slices.Contains(d.frozen, m.Store) }

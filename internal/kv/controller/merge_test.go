@@ -80,7 +80,7 @@ func TestMergeIsDecidedOnceAndOnlyByAMajority(t *testing.T) {
 			Cluster: func() *placement.Cluster { return placement.NewCluster(nil) },
 		}
 		env.SetSettings(new(settings.Default()))
-		ctl := New(Config{Env: env, Pacing: NewPacing(env.Settings(), 0), Host: f, Clock: new(storeenv.NewAlarm(f, nil)), Group: f, Range: f, Meter: &Meter{}})
+		ctl := New(Config{Env: env, Pacing: NewPacing(env.Settings(), 0), Host: f, Clock: new(storeenv.NewAlarm(f, nil)), Group: f, Tally: f, Range: f, Meter: &Meter{}})
 		for range 3 { // the reports are repeated, also after the timeout
 			for _, store := range c.reports {
 				ctl.Step(&wire.Control{Origin: store, Frozen: attempt})

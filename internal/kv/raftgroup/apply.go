@@ -101,7 +101,7 @@ func (g *Group) Truncate() {
 // RecordApplied is called when a record of incarnations has been applied, after SetState.
 func (g *Group) RecordApplied(record *wire.Incarnations) {
 	g.config.recordApplied(record)
-	if g.awaited.Store(nil); g.Leads() {
+	if g.tally.endWait(); g.Leads() {
 		g.countQuorum()
 	}
 }

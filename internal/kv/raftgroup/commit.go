@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -23,10 +24,23 @@ func (g *Group) countAcks() {
 	}
 	g.awaitLogIfAlone()
 	for _, w := range words {
-		if w.Index > g.log.meta.Commit && w.Index >= l.firstIndex && w.Index <= g.log.stable && g.enough(words, w.Index) {
+		if w.Index > g.log.meta.Commit && w.Index >= l.firstIndex && w.Index <= g.log.stable && g.mayCommit(words, w.Index) {
 			g.log.commit(w.Index)
 		}
 	}
+}
+
+// trustRetry is how often a leader asks whether the notes of its trust are safe.
+const trustRetry = 20 * time.Millisecond
+
+// mayCommit reports whether acknowledgements are a quorum for an index. If they only wait for a note, it counts again later.
+func (g *Group) mayCommit(words []quorum.Word, index uint64) bool {
+	enough, noted := g.tally.enough(words, index)
+	if enough && !noted {
+		g.leader.recountAt = g.clock.Now() + trustRetry
+		g.clock.WakeAt(g.leader.recountAt)
+	}
+	return enough && noted
 }
 
 // awaitLogIfAlone is for a leader that needs no acknowledgement, and so would have no other reason to count.

@@ -65,26 +65,11 @@ func (g *Group) tickElection() {
 func (g *Group) trustsLeader() bool {
 	store := g.config.storeOf(g.lead)
 	unanswered := g.probedAt != 0 && g.clock.Due(g.probedAt+probeTimeout+g.env.Peers.Slack(store))
-	return store != 0 && !unanswered && g.env.Peers.Health(store) != peers.Silent && !g.tooSickToLead(store)
+	return store != 0 && !unanswered && g.env.Peers.Health(store) != peers.Silent && !g.tally.tooSickToLead(store)
 }
-
-// tooSickToLead reports whether a store is sick, and this one and enough others have better disks.
-func (g *Group) tooSickToLead(store uint64) bool { return g.outdoesSick(store) && g.outdone(store) }
-
-func (g *Group) sickPeer(store uint64) bool {
-	return g.env.Peers.AnySick() && g.env.Peers.Health(store) == peers.Sick
-}
-
-// outdoesSick reports whether a store is sick, and this one has a better disk.
-func (g *Group) outdoesSick(store uint64) bool {
-	return g.sickPeer(store) && g.env.Peers.Disk(g.env.Store).Outdoes(g.env.Peers.Disk(store))
-}
-
-// Healthy reports whether this store is fit to lead, which it is while its disk answers.
-func (g *Group) Healthy() bool { return g.env.Peers.Health(g.env.Store) > peers.Sick }
 
 func (g *Group) watchLeader() {
-	if g.sickPeer(g.config.storeOf(g.lead)) {
+	if g.tally.sickPeer(g.config.storeOf(g.lead)) {
 		g.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better
 	}
 	probeAt := g.heardAt + commitOverdue
@@ -93,7 +78,7 @@ func (g *Group) watchLeader() {
 	}
 	if g.probedAt != 0 || g.clock.Due(probeAt) {
 		if g.config.Unrecorded() {
-			g.quorumReachable()
+			g.tally.quorumReachable(&g.ballots)
 		}
 		g.owner.CollectIfObsolete()
 		g.ProbeLeader()
@@ -129,7 +114,7 @@ func (g *Group) forgetLeader() {
 // stagger is this replica's wait before a first campaign. The order of voters
 // differs from range to range, so a dead store's leaders scatter.
 func (g *Group) stagger() time.Duration {
-	voters := g.ReachableVoters()
+	voters := g.tally.ReachableVoters()
 	wait := time.Duration(g.clock.Rand().Int64N(int64(campaignStagger / 3)))
 	self, _ := g.env.Cluster().Store(g.env.Store)
 	if self.Draining || self.Leaving || g.config.state.HasDiverged(g.id) || g.env.Space() != storeenv.Ample {
@@ -157,7 +142,7 @@ func (g *Group) campaign() {
 	g.owner.CollectIfObsolete()
 	g.learnFromDirectory()
 	switch {
-	case !g.config.votes() || !g.quorumReachable():
+	case !g.config.votes() || !g.tally.quorumReachable(&g.ballots):
 		g.pokeMembers()
 	case g.config.mayCampaign() && !g.awaitsTime():
 		g.seekPreVotes()
@@ -179,7 +164,7 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 	switch {
 	case g.lead != 0 && m.Term > g.log.meta.Term+1:
 		// The sender has seen a later term, and may be too new a member to be told of this one.
-	case g.leader != nil && g.leader.quorum && (g.Healthy() || !g.outdoneBy(from.Store)):
+	case g.leader != nil && g.leader.quorum && (g.tally.healthy() || !g.tally.outdoneBy(from.Store)):
 		g.heartbeat(m.From)
 		return
 	case g.leader != nil:
@@ -187,7 +172,7 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 		g.deferred = &received{m, from}
 		g.forgetLeader() // it no longer thinks that it leads
 		return
-	case g.lead != 0 && g.outdoesSick(g.config.storeOf(g.lead)):
+	case g.lead != 0 && g.tally.outdoesSick(g.config.storeOf(g.lead)):
 		// The sender knows whether the others can do without that store. This replica's
 		// descriptor may be old, or it may have none.
 	case g.lead != 0:

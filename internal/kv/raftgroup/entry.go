@@ -132,7 +132,7 @@ func (g *Group) proposeRecord() {
 	g.leader.reviewing = false
 	record := &wire.Incarnations{}
 	state, changes := g.config.followed()
-	for _, heard := range g.recordable() {
+	for _, heard := range g.tally.recordable() {
 		newest := state.IncarnationOf(heard.Replica)
 		for _, c := range changes {
 			if logged := c.Record.Of(heard.Replica); logged != 0 {

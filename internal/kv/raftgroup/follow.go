@@ -11,7 +11,7 @@ import (
 
 // stepFromLeader takes an append, a heartbeat or a notice, of this term or a later one.
 func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
-	if m.Term == g.log.meta.Term && g.leader != nil || g.tooSickToLead(from.Store) || g.applyBacklogged(m) || !g.makeRoom(m) {
+	if m.Term == g.log.meta.Term && g.leader != nil || g.tally.tooSickToLead(from.Store) || g.applyBacklogged(m) || !g.makeRoom(m) {
 		return
 	}
 	if m.Term > g.log.meta.Term || g.lead != m.From {

@@ -1,10 +1,6 @@
 package raftgroup
 
-import (
-	"sync/atomic"
-
-	"github.com/seamkv/seam/internal/kv/storeenv"
-)
+import "github.com/seamkv/seam/internal/kv/storeenv"
 
 // Group is a replica's log, and its part in the elections and the replication that fill it.
 type Group struct {
@@ -12,7 +8,6 @@ type Group struct {
 	// room is where run points, so that a replica is one object in memory.
 	room run
 
-	awaited   atomic.Pointer[wait]
 	condition condition
 	phase     phase
 	// early holds the first messages that come while there is no run.
@@ -24,6 +19,7 @@ type steady struct {
 	wiring
 	log    Log
 	config Config
+	tally  Tally
 	// run is nil unless the phase is running or halting.
 	*run
 
@@ -35,6 +31,7 @@ func (g *Group) Init(env *storeenv.Env, host Host, owner Owner, clock *storeenv.
 	g.wiring = wiring{env: env, host: host, owner: owner, clock: clock, rangeID: rangeID}
 	g.log.init(&g.wiring)
 	g.config.init(&g.wiring, &g.log)
+	g.tally.init(&g.wiring, &g.config)
 }
 
 // Log returns that part. Like the others it lasts as long as the group, and may be asked for from anywhere.
@@ -42,6 +39,9 @@ func (g *Group) Log() *Log { return &g.log }
 
 // Config returns that part.
 func (g *Group) Config() *Config { return &g.config }
+
+// Tally returns that part.
+func (g *Group) Tally() *Tally { return &g.tally }
 
 // ID is the replica's ID within its range. It may be called from anywhere.
 func (g *Group) ID() uint64 { return g.id }

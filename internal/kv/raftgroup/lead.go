@@ -218,7 +218,7 @@ func (g *Group) leavesBehind(f *follower) bool {
 	health := g.env.Peers.Health(f.store)
 	f.silent = health == peers.Silent
 	unwell := health == peers.Sick || health == peers.Exhausted
-	f.pressed = unwell && (g.clock.Now() < f.neededUntil || !g.config.desc().Replica(f.replica).Learner && !g.enoughAtLeast(peers.Healthy))
+	f.pressed = unwell && (g.clock.Now() < f.neededUntil || !g.config.desc().Replica(f.replica).Learner && !g.tally.enoughAtLeast(peers.Healthy))
 	return health != peers.Healthy && !f.pressed
 }
 

@@ -84,3 +84,30 @@ func (g *Group) enterTermOf(m *wire.Message) bool {
 	}
 	return m.Term == g.log.meta.Term
 }
+
+// TakeSurveyAnswer takes a store's answer to the Tally's question.
+func (g *Group) TakeSurveyAnswer(store uint64, answer *wire.Survey) {
+	if g.tally.takeSurveyAnswer(store, answer) {
+		g.surveyPassed()
+	}
+}
+
+// surveyPassed goes on with whatever had too few words without it.
+func (g *Group) surveyPassed() {
+	if g.leader != nil {
+		g.countQuorum()
+	} else {
+		g.campaigns, g.campaignAt = 0, g.clock.Now()+g.stagger()
+		g.clock.WakeAt(g.campaignAt)
+	}
+	g.recount()
+}
+
+// recount is called after anything that may have made a quorum of the words in hand.
+func (g *Group) recount() {
+	if g.leader == nil {
+		g.countBallot()
+	} else {
+		g.countAcks()
+	}
+}

@@ -57,7 +57,6 @@ type run struct {
 	// unsyncedSteps counts the steps of elections that wait for the log.
 	unsyncedSteps int
 	ballots       ballots
-	survey        *survey
 }
 
 // pulse is the part of a run that every entry uses.
@@ -105,6 +104,7 @@ func (g *Group) stop() {
 	}
 	g.log.end()
 	g.config.end()
+	g.tally.end()
 	if g.run = nil; g.phase == halting {
 		g.become(halted)
 	} else {
@@ -153,8 +153,8 @@ func (g *Group) Destroy() {
 
 // Tick does whatever is due, and reports whether it did so as the leader.
 func (g *Group) Tick() (leading bool) {
-	if g.run != nil {
-		g.tickSurvey()
+	if g.run != nil && g.tally.tickSurvey(&g.ballots) {
+		g.surveyPassed()
 	}
 	switch {
 	case g.haltedBy != "":

@@ -122,10 +122,10 @@ func TestTransferWaitsUntilTheCommittedIsApplied(t *testing.T) {
 func TestLeapOfTheClockDoesNotEndASoleVotersWait(t *testing.T) {
 	g, host := runningGroup(t)
 	g.env.Incarnation, g.env.Peers, g.env.Directory = 2, peers.NewTable(1, 2, 2, host), directory.New()
-	for round := 0; !g.quorumReachable(); round++ {
+	for round := 0; !g.tally.quorumReachable(&g.ballots); round++ {
 		host.leapt += time.Hour
-		if g.tickSurvey(); g.survey.passed && round < aloneRounds || round > aloneRounds {
-			t.Fatalf("after %d rounds the survey is %+v", round, g.survey)
+		if g.tally.tickSurvey(&g.ballots); g.tally.survey.passed && round < aloneRounds || round > aloneRounds {
+			t.Fatalf("after %d rounds the survey is %+v", round, g.tally.survey)
 		}
 	}
 }

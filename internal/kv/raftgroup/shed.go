@@ -21,7 +21,7 @@ func (g *Group) shedTail() {
 		l.stuckSince = 0
 	case l.stuckSince == 0 || l.stuckAt != g.log.meta.Commit:
 		l.stuckAt, l.stuckSince = g.log.meta.Commit, now
-	case now-l.stuckSince >= shedAfter+syncsToShed*g.SlowestSync():
+	case now-l.stuckSince >= shedAfter+syncsToShed*g.tally.SlowestSync():
 		if f := g.heirWithoutTail(); f != nil {
 			f.askedAt = now
 			g.askToLead(f)
@@ -52,7 +52,7 @@ func (g *Group) electableWithoutTail(heir *follower) bool {
 		f := g.leader.follower(m.Replica)
 		return f != nil && f.reach() <= heir.reach()
 	})
-	return g.config.members.Majority(backers & g.membersAtLeast(peers.Sick) & g.countingInFull())
+	return g.config.members.Majority(backers & g.tally.membersAtLeast(peers.Sick) & g.tally.countingInFull())
 }
 
 // reach is about where its log ends. One that takes no entry of a new leader never matches any.

@@ -114,11 +114,11 @@ func (g *Group) Needs(store uint64) bool {
 	if f == nil || !g.config.isVoter(f.replica) {
 		return false
 	}
-	able := slices.DeleteFunc(g.reachable(), func(w quorum.Word) bool {
+	able := slices.DeleteFunc(g.tally.reachable(), func(w quorum.Word) bool {
 		other := g.leader.follower(w.Replica)
 		return other == f || other != nil && (other.neededAt != 0 || other.stuck != 0)
 	})
-	return f.pressed || g.config.members.Count(g.credible(able), 0, g.goneMembers()) == quorum.Short
+	return f.pressed || g.config.members.Count(g.tally.credible(able), 0, g.tally.goneMembers()) == quorum.Short
 }
 
 // StepDownWithout ends the term of a leader that can commit nothing until a store has had a snapshot, and reports whether it did.

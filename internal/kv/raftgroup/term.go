@@ -17,7 +17,7 @@ func (g *Group) takeRole(lead uint64) {
 		g.campaignAt = max(g.campaignAt, g.clock.Now()+g.campaignBackoff())
 	} else {
 		g.election = election{heardAt: g.clock.Now()}
-		g.awaited.Store(nil)
+		g.tally.endWait()
 	}
 	if lead == g.id {
 		g.beginLeading()

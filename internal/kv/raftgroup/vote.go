@@ -53,7 +53,7 @@ func (g *Group) solicit(request, response wire.Message_Kind, term uint64) {
 	})
 	for i, member := range g.config.members.Members {
 		if member.Replica != g.id && g.config.members.Voters().Has(i) {
-			m := &wire.Message{Kind: request, To: member.Replica, Term: term, Index: last.Index, LogTerm: last.Term, Reach: g.askReach()}
+			m := &wire.Message{Kind: request, To: member.Replica, Term: term, Index: last.Index, LogTerm: last.Term, Reach: g.tally.askReach()}
 			g.config.introduce(m)
 			g.log.tellCommitted(m)
 			g.config.send(m)
@@ -72,13 +72,13 @@ func (g *Group) answerVote(from Sender, m *wire.Message) {
 	if granted {
 		g.log.promise(m.Term, m.From)
 	}
-	g.respond(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation, Reach: g.tellReach(m.Reach)})
+	g.respond(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation, Reach: g.tally.tellReach(m.Reach)})
 }
 
 // answerPreVote says whether the replica would grant the vote. It promises nothing.
 func (g *Group) answerPreVote(from Sender, m *wire.Message) {
 	free := m.Term > g.log.meta.Term || m.Term == g.log.meta.Term && (g.log.meta.Vote == m.From || g.log.meta.Vote == 0 && g.lead == 0)
-	answer := &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, To: m.From, Term: m.Term, Reach: g.tellReach(m.Reach)}
+	answer := &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, To: m.From, Term: m.Term, Reach: g.tally.tellReach(m.Reach)}
 	if !free || !g.upToDate(m) {
 		answer.Term, answer.Reject = g.log.meta.Term, true
 	}
@@ -122,9 +122,9 @@ func (g *Group) takeGrant(kind wire.Message_Kind, term uint64, word quorum.Word,
 
 func (g *Group) countBallot() {
 	switch {
-	case g.carried(g.ballots.votes):
+	case g.tally.carried(g.ballots.votes):
 		g.takeRole(g.id)
-	case g.carried(g.ballots.preVotes):
+	case g.tally.carried(g.ballots.preVotes):
 		g.seekVotes()
 	}
 }

@@ -97,7 +97,8 @@ func (o forRaft) Halted() {
 func (o forRaft) Elected() {
 	r := o.r
 	r.leading = controller.New(controller.Config{
-		Env: &r.env.Env, Pacing: r.env.Pacing, Host: r.host, Clock: &r.clock, Group: &r.raft, Range: forController{r}, Meter: &r.meter,
+		Env: &r.env.Env, Pacing: r.env.Pacing, Host: r.host, Clock: &r.clock, Range: forController{r}, Meter: &r.meter,
+		Group: &r.raft, Tally: r.raft.Tally(),
 	})
 	r.requests.Elected(r.leading)
 }

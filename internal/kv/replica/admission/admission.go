@@ -44,19 +44,16 @@ type Group interface {
 	HasQuorum() bool
 	ID() uint64
 	Leads() bool
-	MajoritySync() time.Duration
 	Paused() bool
 	Ration() (bytesPerSecond int64)
 	Running() bool
 	Serving() bool
-	SlowestSync() (slowest time.Duration)
 	Term() uint64
-	WaitingFor() []uint64
-	WhyWaiting() string
 
 	// The parts have the rest.
 
 	Log() *raftgroup.Log
+	Tally() *raftgroup.Tally
 }
 
 // Host is the replica's worker, as package replica describes it.

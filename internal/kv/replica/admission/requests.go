@@ -104,8 +104,8 @@ func (q *Queue) Handle(c Call) {
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+q.raft.Halted())
 	case q.raft.Paused() && followerRead:
 		q.refuse(c, seampb.Error_UNAVAILABLE, seampb.WhyPaused)
-	case v.Unrecorded && (followerRead || len(q.raft.WaitingFor()) > 0):
-		q.refuse(c, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.WhyWaiting(), "this replica restarted, and is waiting for its peers"))
+	case v.Unrecorded && (followerRead || len(q.raft.Tally().WaitingFor()) > 0):
+		q.refuse(c, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.Tally().WhyWaiting(), "this replica restarted, and is waiting for its peers"))
 	case q.disputes(request):
 		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
 	case (followerRead || q.raft.Leads()) && q.withholds(v, request):
@@ -123,7 +123,7 @@ func (q *Queue) Handle(c Call) {
 	case request.RangeOp != nil && request.RangeOp.Kind == seampb.RangeOp_DESCRIBE && q.raft.Serving():
 		q.describe(c)
 	case !q.raft.Serving() || !q.raft.HasQuorum():
-		q.park(c, cmp.Or(q.raft.WhyWaiting(), "no majority is reachable"))
+		q.park(c, cmp.Or(q.raft.Tally().WhyWaiting(), "no majority is reachable"))
 	case q.machine.State.HasDiverged(q.raft.ID()):
 		q.park(c, "this replica's data is wrong, and another is to lead")
 	case q.gate.State() == lifecycle.Frozen:
@@ -141,7 +141,7 @@ func (q *Queue) Handle(c Call) {
 
 func (q *Queue) redirect(c Call) {
 	if !q.raft.HasLeader() {
-		q.park(c, cmp.Or(q.raft.WhyWaiting(), "it has no leader"))
+		q.park(c, cmp.Or(q.raft.Tally().WhyWaiting(), "it has no leader"))
 		return
 	}
 	// The caller may be here because the leader's store has no such leader.

@@ -83,7 +83,7 @@ func (q *Queue) handleFence(c Call) {
 		return
 	}
 	f := &q.leading.fences
-	f.allowFor(q.raft.MajoritySync(), q.pace)
+	f.allowFor(q.raft.Tally().MajoritySync(), q.pace)
 	// A scan that gives up leaves its fence behind, so it gets no more of a slow disk's time than it has already waited.
 	age := time.Duration(q.env.Peers.Now() - fix.Began)
 	hold := max(min(q.commits.hold(time.Duration(fix.Hold)), maxHold), min(age, f.slowHold))

@@ -85,7 +85,7 @@ func (q *Queue) SweepLocks() {
 		return
 	}
 	if slices.ContainsFunc(table.Records(), func(r *locks.Record) bool { return now >= r.At+usualPatience }) {
-		s.entryTakes = syncsPerEntry * q.raft.MajoritySync() // few get so old, and asking takes a lock that all ranges share
+		s.entryTakes = syncsPerEntry * q.raft.Tally().MajoritySync() // few get so old, and asking takes a lock that all ranges share
 	}
 	if s.entryTakes > usualPatience {
 		q.WatchLocks() // the disks may soon be quicker, or be so already

@@ -174,7 +174,7 @@ func (q *Queue) BytesUnderWay() (bytes int) {
 
 // entryTimeout is how long a leader waits for its log to get on.
 func (q *Queue) entryTimeout() time.Duration {
-	return max(proposalTimeout, syncsPerEntry*q.raft.SlowestSync())
+	return max(proposalTimeout, syncsPerEntry*q.raft.Tally().SlowestSync())
 }
 
 // ProposedAt returns the writes of the next entry to apply, if it was proposed here.

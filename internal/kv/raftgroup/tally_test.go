@@ -102,7 +102,7 @@ func TestDisksAreJudgedByARecordThatIsOnlyLogged(t *testing.T) {
 	g, _ := ofThree(t)
 	g.env.Disks = lacking{present: {logged}}
 	words := []quorum.Word{{Replica: 1, Incarnation: 1}, {Replica: 2, Incarnation: present}, {Replica: 3, Incarnation: present}}
-	if !g.enough(words, 0) {
+	if enough, _ := g.tally.enough(words, 0); !enough {
 		t.Fatal("disks that hold all of the applied incarnations make no quorum")
 	}
 	record, at := &wire.Incarnations{}, g.log.applied
@@ -110,7 +110,7 @@ func TestDisksAreJudgedByARecordThatIsOnlyLogged(t *testing.T) {
 	record.Set(3, logged)
 	entry := wire.EncodeAfter(changeTag, &wire.Change{Record: record})
 	hear(g, &wire.Message{From: 2, Term: 5, Index: at.Index, LogTerm: at.Term, EntriesTerm: 5, Entries: [][]byte{entry}})
-	if g.enough(words, 0) {
+	if enough, _ := g.tally.enough(words, 0); enough {
 		t.Error("two disks that hold nothing of the logged incarnations make a quorum")
 	}
 }
@@ -121,7 +121,7 @@ func TestOldDiskMakesNoQuorumBesideAVoterThatIsGone(t *testing.T) {
 		g, _ := ofThree(t)
 		cluster := placement.NewCluster([]placement.Store{{ID: 1}, {ID: 2}, {ID: 3, Status: status}})
 		g.env.Disks, g.env.Cluster = heardOf{2: 2}, func() *placement.Cluster { return cluster }
-		if got := g.credible([]quorum.Word{{Replica: 1, Incarnation: 1}, {Replica: 2, Incarnation: 2}}); len(got) != want {
+		if got := g.tally.credible([]quorum.Word{{Replica: 1, Incarnation: 1}, {Replica: 2, Incarnation: 2}}); len(got) != want {
 			t.Errorf("beside a voter that is %v, these words count: %v", status, got)
 		}
 	}

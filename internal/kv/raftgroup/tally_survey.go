@@ -38,22 +38,22 @@ type survey struct {
 }
 
 // surveyed reports whether a survey that began after these words were heard has
-// passed. If none has, it keeps one going, and recount follows when it does.
-func (g *Group) surveyed(words []quorum.Word) bool {
-	generation := g.config.desc().Generation
-	if g.survey == nil || g.survey.generation != generation {
-		g.survey = &survey{generation: generation}
+// passed. If none has, it keeps one going, and the group counts again when it does.
+func (t *Tally) surveyed(words []quorum.Word) bool {
+	generation := t.config.desc().Generation
+	if t.survey == nil || t.survey.generation != generation {
+		t.survey = &survey{generation: generation}
 	}
-	s := g.survey
+	s := t.survey
 	for _, w := range words {
 		w.Index = 0
 		if w.Incarnation != 0 && !slices.Contains(s.heard, w) {
 			// Earlier incarnations stay: a replica's last word may be older than its store's heartbeat.
 			*s = survey{
-				nonce: g.clock.Rand().Uint64(), generation: generation, heard: append(s.heard, w),
+				nonce: t.clock.Rand().Uint64(), generation: generation, heard: append(s.heard, w),
 				clear: map[uint64]bool{},
 			}
-			g.clock.WakeIn(0)
+			t.clock.WakeIn(0)
 		}
 	}
 	return s.passed
@@ -61,85 +61,78 @@ func (g *Group) surveyed(words []quorum.Word) bool {
 
 // unsurveyed returns the stores that have yet to answer. The voters are among them even before gossip
 // has named them, so a store that knows too few others finds that out from their rosters.
-func (g *Group) unsurveyed() []uint64 {
-	stores := append(g.env.Cluster().IDs(), g.config.members.Stores(g.config.members.Voters())...)
+func (t *Tally) unsurveyed() []uint64 {
+	stores := append(t.env.Cluster().IDs(), t.config.members.Stores(t.config.members.Voters())...)
 	slices.Sort(stores)
 	return slices.DeleteFunc(slices.Compact(stores), func(store uint64) bool {
-		return store == g.env.Store || g.survey.clear[store] || g.env.Gone(store)
+		return store == t.env.Store || t.survey.clear[store] || t.env.Gone(store)
 	})
 }
 
-// tickSurvey asks again, for as long as the survey is of any use.
-func (g *Group) tickSurvey() {
-	s := g.survey
-	if s == nil || s.passed || !g.clock.Due(s.askAt) {
-		return
+// tickSurvey asks again, for as long as the survey is of any use. It reports whether the survey has just passed.
+func (t *Tally) tickSurvey(campaign *ballots) (passed bool) {
+	s := t.survey
+	if s == nil || s.passed || !t.clock.Due(s.askAt) {
+		return false
 	}
-	needed := g.wonHollow() || g.config.members.Count(g.credible(g.reachable()), 0, g.goneMembers()) == quorum.IfSurveyed
-	if s.generation != g.config.desc().Generation || !needed {
-		g.survey = nil
-		return
+	needed := t.wonHollow(campaign) || t.config.members.Count(t.credible(t.reachable()), 0, t.goneMembers()) == quorum.IfSurveyed
+	if s.generation != t.config.desc().Generation || !needed {
+		t.survey = nil
+		return false
 	}
 	s.asked++
 	wait := surveyResend << min(s.asked-1, maxSurveyShift)
-	if g.waitsAlone() {
+	if t.waitsAlone() {
 		wait = surveyResend
 	}
-	s.askAt = g.clock.Now() + wait
-	g.clock.WakeAt(s.askAt)
-	for _, store := range g.unsurveyed() {
-		g.tell(store, &wire.Control{SurveyQuestion: &wire.Survey{Nonce: s.nonce, Start: g.log.meta.Start}})
+	s.askAt = t.clock.Now() + wait
+	t.clock.WakeAt(s.askAt)
+	for _, store := range t.unsurveyed() {
+		t.tell(store, &wire.Control{SurveyQuestion: &wire.Survey{Nonce: s.nonce, Start: t.config.log.StartKey()}})
 	}
-	g.concludeSurvey()
+	return t.concludeSurvey()
 }
 
-// TakeSurveyAnswer counts an answer only from a store that knows of the same stores.
+// takeSurveyAnswer counts an answer only from a store that knows of the same stores.
 // One that knows of more may be the only link to the range's later members.
-func (g *Group) TakeSurveyAnswer(store uint64, answer *wire.Survey) {
+func (t *Tally) takeSurveyAnswer(store uint64, answer *wire.Survey) (passed bool) {
 	if answer.Range != nil {
-		g.env.Directory.Learn(&seampb.Route{Range: answer.Range})
+		t.env.Directory.Learn(&seampb.Route{Range: answer.Range})
 	}
-	if g.run == nil || g.survey == nil {
-		return
+	if t.survey == nil {
+		return false
 	}
-	s := g.survey
+	s := t.survey
 	if answer.Nonce != s.nonce || answer.Range.GetGeneration() > s.generation ||
-		answer.Roster != g.env.Cluster().Roster() || s.clear[store] {
-		return
+		answer.Roster != t.env.Cluster().Roster() || s.clear[store] {
+		return false
 	}
 	s.clear[store] = true
-	if s.missing--; s.missing <= 0 { // counting anew for each answer would cost the square of the cluster
-		g.concludeSurvey()
-	}
+	s.missing--
+	return s.missing <= 0 && t.concludeSurvey() // counting anew for each answer would cost the square of the cluster
 }
 
-func (g *Group) waitsAlone() bool {
-	return g.config.members.Voters().Len() == 1 && g.survey.asked <= aloneRounds
+func (t *Tally) waitsAlone() bool {
+	return t.config.members.Voters().Len() == 1 && t.survey.asked <= aloneRounds
 }
 
 // doubtful reports whether the range has one voter, or its first two, which may have brought in stores which nobody here has heard of.
-func (g *Group) doubtful() bool {
-	sole := g.config.members.Voters().Len() == 1
-	return (sole || g.config.members.Young()) && g.env.Doubtful != nil && g.env.Doubtful(sole)
+func (t *Tally) doubtful() bool {
+	sole := t.config.members.Voters().Len() == 1
+	return (sole || t.config.members.Young()) && t.env.Doubtful != nil && t.env.Doubtful(sole)
 }
 
-func (g *Group) concludeSurvey() {
-	s := g.survey
-	doubtful := g.doubtful() // first, so that any store which ends the doubt is counted below
-	if s.missing = len(g.unsurveyed()); s.missing > 0 || g.env.Superseded(g.log.meta.Start, s.generation) != nil {
-		return
+func (t *Tally) concludeSurvey() (passed bool) {
+	s := t.survey
+	doubtful := t.doubtful() // first, so that any store which ends the doubt is counted below
+	if s.missing = len(t.unsurveyed()); s.missing > 0 || t.env.Superseded(t.config.log.StartKey(), s.generation) != nil {
+		return false
 	}
-	if doubtful || g.waitsAlone() {
-		return
+	if doubtful || t.waitsAlone() {
+		return false
 	}
 	s.passed = true
-	if g.leader != nil {
-		g.countQuorum()
-	} else {
-		g.campaigns, g.campaignAt = 0, g.clock.Now()+g.stagger()
-		g.clock.WakeAt(g.campaignAt)
-	}
-	g.recount()
+	return true
 }
 
 // AnswerSurvey returns a store's answer for a range. local holds the descriptors

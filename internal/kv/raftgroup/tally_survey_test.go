@@ -21,11 +21,11 @@ func TestSurveyOfAThousandStoresNeedsThemAllAndCountsThemOnce(t *testing.T) {
 	cluster, lookups := placement.NewCluster(stores), 0
 	g.env.Directory = directory.New()
 	g.env.Cluster = func() *placement.Cluster { lookups++; return cluster }
-	g.surveyed([]quorum.Word{{Incarnation: 2}})
-	g.survey.asked = aloneRounds + 1
-	g.concludeSurvey()
+	g.tally.surveyed([]quorum.Word{{Incarnation: 2}})
+	g.tally.survey.asked = aloneRounds + 1
+	g.tally.concludeSurvey()
 
-	s := g.survey
+	s := g.tally.survey
 	for _, store := range stores[1:] {
 		if s.passed {
 			t.Fatalf("it passed without store %d", store.ID)
@@ -45,16 +45,16 @@ func surveyingGroup(t *testing.T) (g *Group, answer func(known *seampb.Descripto
 	cluster := placement.NewCluster([]placement.Store{{ID: 1}, {ID: 2}})
 	g.env.Directory, g.env.Cluster = directory.New(), func() *placement.Cluster { return cluster }
 	return g, func(known *seampb.Descriptor) {
-		g.survey.asked = aloneRounds + 1
-		g.TakeSurveyAnswer(2, &wire.Survey{Nonce: g.survey.nonce, Roster: cluster.Roster(), Range: known})
+		g.tally.survey.asked = aloneRounds + 1
+		g.TakeSurveyAnswer(2, &wire.Survey{Nonce: g.tally.survey.nonce, Roster: cluster.Roster(), Range: known})
 	}
 }
 
 func TestSurveyFailsOnANewerDescriptor(t *testing.T) {
 	g, answer := surveyingGroup(t)
 	words := []quorum.Word{{Replica: 1, Incarnation: 2}}
-	g.surveyed(words)
-	if answer(&seampb.Descriptor{Id: 7, Generation: g.config.desc().Generation + 1, Members: []*seampb.Member{{Store: 2, Replica: 2}}}); g.surveyed(words) {
+	g.tally.surveyed(words)
+	if answer(&seampb.Descriptor{Id: 7, Generation: g.config.desc().Generation + 1, Members: []*seampb.Member{{Store: 2, Replica: 2}}}); g.tally.surveyed(words) {
 		t.Error("it passed")
 	}
 }
@@ -63,7 +63,7 @@ func TestSurveyFailsOnANewerDescriptor(t *testing.T) {
 func TestSurveyHoldsForAllTheIncarnationsBeforeItAndNoOther(t *testing.T) {
 	g, answer := surveyingGroup(t)
 	covers := func(incarnation uint64) bool {
-		return g.surveyed([]quorum.Word{{Replica: 2, Incarnation: incarnation}})
+		return g.tally.surveyed([]quorum.Word{{Replica: 2, Incarnation: incarnation}})
 	}
 	if covers(2) || covers(3) {
 		t.Fatal("it passed with no answer")
