@@ -89,7 +89,7 @@ func (ctl *Controller) awaited() []uint64 {
 
 // canDigest reports whether a voter's store is well, and can reach the end of the log.
 func (ctl *Controller) canDigest(store uint64) bool {
-	return store == ctl.env.Store || ctl.env.Peers.Health(store) == peers.Healthy && !ctl.group.LacksLog(ctl.desc().OnStore(store).Replica)
+	return store == ctl.env.Store || ctl.env.Peers.Health(store) == peers.Healthy && !ctl.replicator.LacksLog(ctl.desc().OnStore(store).Replica)
 }
 
 // sawDifference reports whether two voters are known to differ, with no verdict yet.
@@ -316,7 +316,7 @@ func (ctl *Controller) Keep(m *seampb.Member) (whyNot string) {
 	switch {
 	case m.Leaving:
 		return "that replica is on its way out of the range"
-	case m.Store != ctl.env.Store && (ctl.env.Peers.Health(m.Store) != peers.Healthy || !ctl.group.CaughtUp(m.Replica)):
+	case m.Store != ctl.env.Store && (ctl.env.Peers.Health(m.Store) != peers.Healthy || !ctl.replicator.CaughtUp(m.Replica)):
 		return "that replica does not answer, or lacks writes that the range has acknowledged"
 	case slices.ContainsFunc(ctl.state().Keep(m.Replica).Diverged, ctl.awayWithoutACopy):
 		return `a voter is away, and may have kept no copy of its data: bring it back, or else "seam node remove --force" it`

@@ -32,16 +32,20 @@ type Group interface {
 	Serving() bool
 	Applied() rangestate.Position
 	HasLoggedChanges() bool
-	Review()
 	StepDownIfStuck()
 	StepDownWithout(store uint64) bool
+	ProposeChange(*wire.Change) (index uint64, ok bool)
+}
+
+// Replicator is that part of the group.
+type Replicator interface {
+	Review()
 	HasQuorum() bool
 	CaughtUp(replica uint64) bool
 	LacksLog(replica uint64) bool
 	LacksRoom(replica uint64) bool
 	SnapshotIsDue() bool
 	StalledFor(replica uint64) time.Duration
-	ProposeChange(*wire.Change) (index uint64, ok bool)
 	HurryNotices()
 	TransferLeadership(replica uint64)
 	CancelTransfer()
@@ -137,28 +141,30 @@ func deletedMoveRate(s *settings.Settings) rate.Limit {
 
 // Config is what a Controller works with.
 type Config struct {
-	Env    *storeenv.Env
-	Pacing *Pacing
-	Host   Host
-	Clock  *storeenv.Alarm
-	Group  Group
-	Tally  Tally
-	Range  Range
-	Meter  *Meter
+	Env        *storeenv.Env
+	Pacing     *Pacing
+	Host       Host
+	Clock      *storeenv.Alarm
+	Group      Group
+	Replicator Replicator
+	Tally      Tally
+	Range      Range
+	Meter      *Meter
 }
 
 // Controller holds what a leader's decisions depend on, for one term.
 type Controller struct {
 	// fencedAt is when it began to put off changes for scans, or 0.
-	fencedAt time.Duration
-	env      *storeenv.Env
-	pacing   *Pacing
-	host     Host
-	clock    *storeenv.Alarm
-	group    Group
-	tally    Tally
-	replica  Range
-	meter    *Meter
+	fencedAt   time.Duration
+	env        *storeenv.Env
+	pacing     *Pacing
+	host       Host
+	clock      *storeenv.Alarm
+	group      Group
+	replicator Replicator
+	tally      Tally
+	replica    Range
+	meter      *Meter
 
 	// since is when the term began.
 	since, reconcileAt time.Duration
@@ -192,7 +198,7 @@ type Controller struct {
 func New(c Config) *Controller {
 	now := c.Clock.Now()
 	return &Controller{
-		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, group: c.Group, tally: c.Tally, replica: c.Range, meter: c.Meter,
+		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, group: c.Group, replicator: c.Replicator, tally: c.Tally, replica: c.Range, meter: c.Meter,
 		since: now, sources: map[uint64]*wire.Digest{}, moves: moves{settledAt: now + reconcileInterval/2},
 	}
 }
@@ -245,7 +251,7 @@ func (ctl *Controller) propose(c *wire.Change) bool {
 	index, ok := ctl.group.ProposeChange(c)
 	if ok {
 		ctl.changeIndex, ctl.changeProposedAt = index, ctl.clock.Now()
-		ctl.group.HurryNotices()
+		ctl.replicator.HurryNotices()
 	} else {
 		ctl.ReconcileIn(retrySoon)
 	}

@@ -17,6 +17,7 @@ import (
 // fake is a store, its leader of a left range, and that range's group. It commits nothing.
 type fake struct {
 	Group
+	Replicator
 	Range
 	now         time.Duration
 	state       rangestate.State
@@ -80,7 +81,7 @@ func TestMergeIsDecidedOnceAndOnlyByAMajority(t *testing.T) {
 			Cluster: func() *placement.Cluster { return placement.NewCluster(nil) },
 		}
 		env.SetSettings(new(settings.Default()))
-		ctl := New(Config{Env: env, Pacing: NewPacing(env.Settings(), 0), Host: f, Clock: new(storeenv.NewAlarm(f, nil)), Group: f, Tally: f, Range: f, Meter: &Meter{}})
+		ctl := New(Config{Env: env, Pacing: NewPacing(env.Settings(), 0), Host: f, Clock: new(storeenv.NewAlarm(f, nil)), Group: f, Replicator: f, Tally: f, Range: f, Meter: &Meter{}})
 		for range 3 { // the reports are repeated, also after the timeout
 			for _, store := range c.reports {
 				ctl.Step(&wire.Control{Origin: store, Frozen: attempt})

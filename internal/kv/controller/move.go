@@ -59,12 +59,12 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		if m.Store != ctl.env.Store {
 			health := ctl.env.Peers.Health(m.Store)
 			member.Reachable = health > peers.Sick
-			member.Exhausted = health == peers.Exhausted || !m.Learner && ctl.group.LacksRoom(m.Replica)
-			member.CaughtUp = member.Reachable && ctl.group.CaughtUp(m.Replica) && now >= ctl.transfer.failures[m.Replica].retryAt
+			member.Exhausted = health == peers.Exhausted || !m.Learner && ctl.replicator.LacksRoom(m.Replica)
+			member.CaughtUp = member.Reachable && ctl.replicator.CaughtUp(m.Replica) && now >= ctl.transfer.failures[m.Replica].retryAt
 			member.Lagging = ctl.env.Peers.Lagging(m.Store)
 			member.SlowToTakeOver = !ctl.env.Peers.Disk(m.Store).WorthLeading(ctl.env.Peers.Disk(ctl.env.Store))
 			if m.Learner && !member.CaughtUp {
-				member.StalledFor = ctl.group.StalledFor(m.Replica)
+				member.StalledFor = ctl.replicator.StalledFor(m.Replica)
 				ctl.ReconcileIn(retrySoon)
 			}
 		}

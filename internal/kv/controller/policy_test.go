@@ -19,7 +19,7 @@ func TestPolicyIsTakenOnlyFromAFreshCopy(t *testing.T) {
 		env := &storeenv.Env{Peers: peers.NewTable(1, 1, 1, r), Logger: slog.New(slog.DiscardHandler)}
 		env.SetSettings(new(settings.Default()))
 		env.System.Copy.Store(held)
-		New(Config{Env: env, Clock: new(storeenv.NewAlarm(r, nil)), Group: r, Tally: r, Range: r, Meter: &Meter{}}).takePolicy()
+		New(Config{Env: env, Clock: new(storeenv.NewAlarm(r, nil)), Group: r, Replicator: r, Tally: r, Range: r, Meter: &Meter{}}).takePolicy()
 		if len(r.proposed) != want {
 			t.Errorf("with the copy %v, it proposed %v", held, r.proposed)
 		}

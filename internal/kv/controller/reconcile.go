@@ -73,7 +73,7 @@ func (ctl *Controller) Hurry() {
 
 // reconcile first finishes what is under way. It reports whether the range needs nothing.
 func (ctl *Controller) reconcile() (idle bool) {
-	ctl.group.Review()
+	ctl.replicator.Review()
 	ctl.replica.CollectIfObsolete()
 	ctl.checkTransfer()
 	if !ctl.group.Serving() {
@@ -83,7 +83,7 @@ func (ctl *Controller) reconcile() (idle bool) {
 	if ctl.objection() != 0 && ctl.group.StepDownWithout(ctl.objection()) { // or it would serve reads, and log no verdict
 		return false
 	}
-	if !ctl.group.HasQuorum() || ctl.failIfRolledBack() {
+	if !ctl.replicator.HasQuorum() || ctl.failIfRolledBack() {
 		return false
 	}
 	ctl.closeSplits()

@@ -69,7 +69,7 @@ func (ctl *Controller) overfull() bool {
 // soon be less so. No snapshot is sent meanwhile, and no learner added.
 func (ctl *Controller) SplitsFirst() bool {
 	return ctl.data().SnapshotBytes() > ctl.env.Settings().SnapshotBudget && !ctl.search.indivisible &&
-		ctl.group.HasQuorum() && ctl.state().LearnerStore() == 0 && ctl.state().Splittable() && ctl.state().Frozen == nil
+		ctl.replicator.HasQuorum() && ctl.state().LearnerStore() == 0 && ctl.state().Splittable() && ctl.state().Frozen == nil
 }
 
 // dueToSplit reports whether the range is too large, or a caller wants it split.

@@ -19,7 +19,7 @@ const (
 // splitAwaitsVoter reports whether a split is due, and is put off until a voter has the range.
 func (ctl *Controller) splitAwaitsVoter() bool {
 	canWait := ctl.dueToSplit() && ctl.mayGrow()
-	if !canWait && ctl.splitWaitsSince == 0 || !ctl.group.SnapshotIsDue() {
+	if !canWait && ctl.splitWaitsSince == 0 || !ctl.replicator.SnapshotIsDue() {
 		ctl.splitWaitsSince = 0
 		return false
 	} else if !canWait { // a caller that asks again does not begin another wait

@@ -37,7 +37,7 @@ func (ctl *Controller) Transferring() bool { return ctl.transfer.to != 0 }
 // TransferTo begins a leadership transfer to a store's replica, and reports whether it could.
 func (ctl *Controller) TransferTo(store uint64) bool {
 	replica := ctl.desc().OnStore(store).Replica
-	if ctl.changing() || !ctl.group.CaughtUp(replica) || ctl.state().Merge != nil {
+	if ctl.changing() || !ctl.replicator.CaughtUp(replica) || ctl.state().Merge != nil {
 		return false
 	}
 	ctl.replica.FlushWrites()
@@ -45,7 +45,7 @@ func (ctl *Controller) TransferTo(store uint64) bool {
 	// that is far from all its peers could otherwise never leave a busy range.
 	timeout := transferTimeout + 2*ctl.env.Peers.Pace(ctl.env.Store).Waits[peers.Network]
 	ctl.transfer.to, ctl.transfer.store, ctl.transfer.deadline = replica, store, ctl.clock.Now()+timeout
-	ctl.group.TransferLeadership(replica)
+	ctl.replicator.TransferLeadership(replica)
 	ctl.ReconcileIn(timeout)
 	return true
 }
@@ -66,7 +66,7 @@ func (ctl *Controller) checkTransfer() {
 		count := t.failures[t.to].count
 		t.failures[t.to] = failures{count + 1, now + transferTimeout<<min(count, maxTransferShift)}
 		t.to = 0
-		ctl.group.CancelTransfer()
+		ctl.replicator.CancelTransfer()
 		ctl.replica.RetryCalls()
 	}
 }

@@ -52,22 +52,6 @@ func (g *Group) stuckAt() uint64 {
 	return g.stuck.index
 }
 
-// noteStuck takes a follower's report. It has dropped the entries from the Commit on, so
-// they will have to be sent again.
-func (g *Group) noteStuck(f *follower, index uint64) {
-	if index <= f.match {
-		index = 0
-	}
-	if index == f.stuck {
-		return
-	}
-	if index != 0 {
-		g.env.Counters.StuckFollowers.Add(1)
-	}
-	f.interrupt()
-	f.stuck, f.stuckSince = index, g.clock.Now()
-}
-
 // RightFroze is called when this store's right range has frozen. A follower that was stuck on
 // the Commit lets its leader know.
 func (g *Group) RightFroze() {

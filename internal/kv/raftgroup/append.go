@@ -42,7 +42,7 @@ func (g *Group) appendToLog(first, term uint64, entries ...[]byte) {
 	found := g.log.append(first, term, entries...)
 	g.host.Logged(Appended{g, g.log.lastIndex(), g.log.cuts})
 	if g.Leads() {
-		g.awaitLogIfAlone()
+		g.replicator.awaitLogIfAlone()
 	}
 	if g.heed(found); found.records {
 		g.owner.Publish()
@@ -75,8 +75,8 @@ func (a Appended) Durable() {
 	if !g.log.synced(a.last, a.cuts) {
 		return
 	}
-	if g.leader != nil {
-		g.countAcks()
+	if g.Leads() {
+		g.replicator.countAcks()
 	}
 	if g.CanApply() || g.config.paused != nil {
 		g.owner.Schedule()

@@ -30,9 +30,8 @@ func (g *Group) Next() (Entry, bool) {
 
 // Take moves the applied position to the entry that Next returned.
 func (g *Group) Take(e Entry) {
-	g.log.take(e)
-	if l := g.leader; l != nil && e.Index > l.firstIndex {
-		l.unapplied -= e.size
+	if g.log.take(e); g.Leads() {
+		g.replicator.noteApplied(e)
 	}
 }
 
@@ -64,7 +63,7 @@ func (g *Group) MembersChanged(change *wire.MemberChange) {
 	if !g.Leads() || !g.config.votes() {
 		return
 	}
-	g.trackMembers()
+	g.replicator.trackMembers()
 	if change.Kind == wire.MemberChange_REMOVE_LEARNER {
 		g.tell(change.Store, &wire.Control{News: &seampb.Route{Range: g.config.desc(), Leader: g.env.Store, Term: g.log.meta.Term}})
 	}
@@ -78,31 +77,18 @@ func (g *Group) Removed() bool {
 // Truncate drops the entries that are durably applied here (R17), and that
 // every replica has or that are more than a lagging one is owed.
 func (g *Group) Truncate() {
-	if g.run == nil {
-		return
+	if g.Leads() {
+		g.replicator.truncate()
+	} else if g.run != nil && g.log.truncatable() {
+		g.log.truncate(math.MaxUint64, g.config.state)
 	}
-	if g.leader != nil {
-		g.raiseKept()
-	}
-	if !g.log.truncatable() {
-		return
-	}
-	keepAfter := uint64(math.MaxUint64)
-	if g.leader != nil {
-		for _, f := range g.leader.followers {
-			if after, held := g.heldAfter(f); held {
-				keepAfter = min(keepAfter, after)
-			}
-		}
-	}
-	g.log.truncate(keepAfter, g.config.state)
 }
 
 // RecordApplied is called when a record of incarnations has been applied, after SetState.
 func (g *Group) RecordApplied(record *wire.Incarnations) {
 	g.config.recordApplied(record)
 	if g.tally.endWait(); g.Leads() {
-		g.countQuorum()
+		g.replicator.countQuorum()
 	}
 }
 

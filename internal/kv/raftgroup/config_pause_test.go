@@ -57,8 +57,8 @@ func TestPausedReplicaIsElectedOnlyByTheLatestVoters(t *testing.T) {
 		t.Fatal("the new voter has not elected it")
 	}
 	for replica, wanted := range map[uint64]bool{2: true, newcomer: false} {
-		f := g.leader.follower(replica)
-		if f.neededAt = 1; (g.needsSnapshotSince(f) != 0) != wanted {
+		f := g.replicator.follower(replica)
+		if f.neededAt = 1; (g.replicator.needsSnapshotSince(f) != 0) != wanted {
 			t.Errorf("it sends replica %d a snapshot: %v", replica, !wanted)
 		}
 	}

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -88,7 +89,7 @@ func (g *Group) watchLeader() {
 // ProbeLeader asks the leader for a heartbeat, and forgets it if none comes in time.
 func (g *Group) ProbeLeader() {
 	now := g.clock.Now()
-	if g.lead == 0 || g.leader != nil {
+	if g.lead == 0 || g.Leads() {
 		return
 	}
 	if g.probedAt == 0 {
@@ -164,10 +165,10 @@ func (g *Group) stepPreVoteRequest(from Sender, m *wire.Message) {
 	switch {
 	case g.lead != 0 && m.Term > g.log.meta.Term+1:
 		// The sender has seen a later term, and may be too new a member to be told of this one.
-	case g.leader != nil && g.leader.quorum && (g.tally.healthy() || !g.tally.outdoneBy(from.Store)):
-		g.heartbeat(m.From)
+	case g.Leads() && g.replicator.quorum && (g.tally.healthy() || !g.tally.outdoneBy(from.Store)):
+		g.replicator.heartbeat(m.From)
 		return
-	case g.leader != nil:
+	case g.Leads():
 	case g.lead == m.From && m.Term > g.log.meta.Term:
 		g.deferred = &received{m, from}
 		g.forgetLeader() // it no longer thinks that it leads
@@ -198,4 +199,50 @@ func (g *Group) yieldTo(rival *wire.Message) {
 	if rival.Term == own.term && rival.Term != g.yieldedIn && (rival.From > g.id || granted) {
 		*own, g.yieldedIn = ballot{}, rival.Term
 	}
+}
+
+// awaitsTime puts off a campaign whose first entry would judge by the time what doubt is left, while another machine may yet tell it.
+func (g *Group) awaitsTime() bool {
+	if g.config.state.Legacy == nil || len(g.config.desc().Members) == 1 || g.env.Peers.Vote() {
+		return false
+	}
+	g.unsureSince = cmp.Or(g.unsureSince, g.clock.Now())
+	return g.clock.Now() < g.unsureSince+timeWithin
+}
+
+// takeOver campaigns at the leader's request, once all that is committed is applied.
+// It could not while a change of members is not, and the range would pause until the
+// transfer timed out; and any other backlog would pause it afterwards.
+func (g *Group) takeOver() {
+	if g.run == nil || g.askedToLead == 0 || g.log.applied.Index < g.log.meta.Commit {
+		return
+	}
+	term := g.askedToLead
+	if g.askedToLead = 0; term == g.log.meta.Term && !g.Leads() && g.config.mayCampaign() {
+		g.seekVotes()
+	}
+}
+
+// StepDownWithout ends the term of a leader that can commit nothing until a store has had a snapshot, and reports whether it did.
+func (g *Group) StepDownWithout(store uint64) bool {
+	needs := g.replicator.Needs(store)
+	if needs {
+		g.stepDown()
+	}
+	return needs
+}
+
+// CutOff reports whether the replica is out of touch with a majority, which may
+// well have a leader of its own.
+func (g *Group) CutOff() bool {
+	if g.Leads() {
+		return !g.replicator.quorum
+	}
+	return g.run != nil && g.config.state.Initialized() && g.lead == 0 && !g.config.members.Majority(g.tally.membersAtLeast(peers.Sick))
+}
+
+// GivingWay reports whether another replica may soon lead, or does: this one does not, or has no quorum,
+// or its disk has stalled and those with better ones can do without it.
+func (g *Group) GivingWay() bool {
+	return !g.Leads() || !g.replicator.quorum || !g.tally.healthy() && g.tally.outdone(g.env.Store)
 }

@@ -11,7 +11,7 @@ import (
 
 // stepFromLeader takes an append, a heartbeat or a notice, of this term or a later one.
 func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
-	if m.Term == g.log.meta.Term && g.leader != nil || g.tally.tooSickToLead(from.Store) || g.applyBacklogged(m) || !g.makeRoom(m) {
+	if m.Term == g.log.meta.Term && g.Leads() || g.tally.tooSickToLead(from.Store) || g.applyBacklogged(m) || !g.makeRoom(m) {
 		return
 	}
 	if m.Term > g.log.meta.Term || g.lead != m.From {
@@ -93,7 +93,7 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 // AskToBePressed asks the leader to bring this replica up to date though its disk is unwell,
 // because it is in the way of a snapshot that another range cannot do without.
 func (g *Group) AskToBePressed() {
-	if g.HasLeader() && g.leader == nil {
+	if g.HasLeader() && !g.Leads() {
 		g.config.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead, Pressing: true})
 	}
 }

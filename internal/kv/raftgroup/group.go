@@ -6,10 +6,10 @@ import "github.com/seamkv/seam/internal/kv/storeenv"
 type Group struct {
 	steady
 	// room is where run points, so that a replica is one object in memory.
-	room run
+	room       run
+	replicator Replicator
 
-	condition condition
-	phase     phase
+	phase phase
 	// early holds the first messages that come while there is no run.
 	early []received
 }
@@ -32,6 +32,7 @@ func (g *Group) Init(env *storeenv.Env, host Host, owner Owner, clock *storeenv.
 	g.log.init(&g.wiring)
 	g.config.init(&g.wiring, &g.log)
 	g.tally.init(&g.wiring, &g.config)
+	g.replicator.init(&g.wiring, &g.log, &g.config, &g.tally, g)
 }
 
 // Log returns that part. Like the others it lasts as long as the group, and may be asked for from anywhere.
@@ -43,6 +44,9 @@ func (g *Group) Config() *Config { return &g.config }
 // Tally returns that part.
 func (g *Group) Tally() *Tally { return &g.tally }
 
+// Replicator returns that part.
+func (g *Group) Replicator() *Replicator { return &g.replicator }
+
 // ID is the replica's ID within its range. It may be called from anywhere.
 func (g *Group) ID() uint64 { return g.id }
 
@@ -53,7 +57,7 @@ func (g *Group) Term() uint64 { return g.log.meta.Term }
 func (g *Group) Committed() uint64 { return g.log.committed.Load() }
 
 // Leads reports whether the replica is the leader, as far as it knows.
-func (g *Group) Leads() bool { return g.run != nil && g.leader != nil }
+func (g *Group) Leads() bool { return g.replicator.leads() }
 
 // Serving reports whether the replica leads, and has applied all that earlier leaders committed.
 func (g *Group) Serving() bool { return g.Leads() && g.log.applied.Term == g.log.meta.Term }

@@ -41,7 +41,7 @@ func (*idle) Rand() *rand.Rand                          { return rand.New(rand.N
 func (h *idle) SetTimer(*storeenv.Alarm, time.Duration) { h.timers++ }
 func (h *idle) LogBatch() *raftlog.Batch                { return h.batch }
 func (h *idle) ReplayAllowance() *int                   { return &h.allowance }
-func (h *idle) AwaitReplay(*Group)                      { h.awaits++ }
+func (h *idle) AwaitReplay(*Replicator)                 { h.awaits++ }
 func (*idle) Post(func())                               {}
 func (*idle) Schedule()                                 {}
 func (h *idle) Publish()                                { h.published++ }
@@ -107,4 +107,11 @@ func runningGroup(t *testing.T) (*Group, *idle) {
 	g.FinishInstall()
 	g.Resume(time.Hour)
 	return g, host
+}
+
+// leadWith makes the replica a leader, with no election and no entry.
+func leadWith(g *Group, followers []*follower) {
+	g.lead = g.id
+	g.replicator.begin()
+	g.replicator.followers = followers
 }

@@ -35,7 +35,7 @@ type Host interface {
 	// ReplayAllowance is how many more entries the round may read for followers that
 	// are behind. AwaitReplay asks for ResumeReplay, in a round that has some left.
 	ReplayAllowance() *int
-	AwaitReplay(*Group)
+	AwaitReplay(*Replicator)
 	// HurryReplay says that a range can commit nothing until then.
 	HurryReplay()
 

@@ -40,14 +40,14 @@ func elect(g *Group, host *idle, n uint64) {
 	for from := uint64(2); from <= n; from++ {
 		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: from, Term: g.log.meta.Term, Index: g.log.lastIndex()})
 	}
-	g.leader.hurry, g.leader.checkAt = 0, 0
+	g.replicator.hurry, g.replicator.checkAt = 0, 0
 }
 
 // write returns the index of a new entry, once it is sent and durable, and the number that it has for replica 2.
 func write(g *Group, host *idle) (index, number uint64) {
 	index, _ = g.ProposeWrites(&wire.Writes{})
-	for _, f := range g.leader.followers {
-		g.replicate(f)
+	for _, f := range g.replicator.followers {
+		g.replicator.replicate(f)
 	}
 	host.sync(math.MaxInt)
 	l := host.Link(2, 0)
@@ -74,8 +74,8 @@ func TestNumberSaysNothingOfThoseBeforeIt(t *testing.T) {
 	if host.Link(2, 0).Step(&wire.Frame{Acked: []uint64{number, 1}}); a.log.meta.Commit >= lost || b.log.meta.Commit != taken {
 		t.Fatalf("one range has committed %d of %d, and the one that was answered %d of %d", a.log.meta.Commit, lost, b.log.meta.Commit, taken)
 	}
-	if f := flushed(host, host.Link(2, 0), followerCheck); !slices.Equal(f.Committed, []uint64{number, 1}) || a.leader.checkAt == 0 || b.leader.checkAt != 0 {
-		t.Errorf("the notices are %v, and the ranges are next looked at after %v and %v", f.Committed, a.leader.checkAt, b.leader.checkAt)
+	if f := flushed(host, host.Link(2, 0), followerCheck); !slices.Equal(f.Committed, []uint64{number, 1}) || a.replicator.checkAt == 0 || b.replicator.checkAt != 0 {
+		t.Errorf("the notices are %v, and the ranges are next looked at after %v and %v", f.Committed, a.replicator.checkAt, b.replicator.checkAt)
 	}
 }
 

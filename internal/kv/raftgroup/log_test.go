@@ -19,7 +19,7 @@ func TestLogIsHeldForASlowSnapshotOnlyWithinItsBudget(t *testing.T) {
 	g.env.Log.Write(host.batch, nil)
 	g.log.applied.Index, g.log.durable, g.env.Settings().LogMaxEntries = last, last, 4
 	overdue := catchUp{offered: true, logHold: logHold{hold: snapshot, holdUntil: host.Now() - time.Millisecond}}
-	g.leader = &leader{followers: []*follower{{catchUp: overdue}}}
+	leadWith(g, []*follower{{catchUp: overdue}})
 
 	if g.Truncate(); g.log.firstIndex() != snapshot+1 {
 		t.Errorf("within the budget, the log starts at %d", g.log.firstIndex())
@@ -75,7 +75,7 @@ func TestLogThatServesNobodyGoesFirst(t *testing.T) {
 		g.env.Log.Write(host.batch, nil)
 		g.log.entries.Truncate(first - 1)
 		g.log.applied.Index, g.log.durable, g.log.meta.Commit, g.env.Settings().LogMaxBytes = last, last, last, 3*g.env.Log.LiveBytes()
-		g.leader = &leader{followers: []*follower{{flow: flow{match: match}}}}
+		leadWith(g, []*follower{{flow: flow{match: match}}})
 		if g.Truncate(); g.log.firstIndex() != want {
 			t.Errorf("for a follower at %d, the log starts at %d", match, g.log.firstIndex())
 		}

@@ -30,7 +30,7 @@ func (g *Group) Step(from Sender, m *wire.Message) {
 			g.forgetLeader() // it no longer thinks that it leads
 		}
 	case m.Kind == wire.Message_POKE:
-		g.takePoke(m)
+		g.replicator.takePoke(m)
 	default:
 		g.owner.AdvanceTo(m.Timestamp)
 	}
@@ -51,9 +51,9 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 	case wire.Message_NOTICE:
 		g.takeNotice(from, m)
 	case wire.Message_APPEND_RESPONSE, wire.Message_HEARTBEAT_RESPONSE:
-		if g.enterTermOf(m) && g.leader != nil {
-			g.stepFromFollower(from, m)
-			g.watchFollowers()
+		if g.enterTermOf(m) && g.Leads() {
+			g.replicator.stepFromFollower(from, m)
+			g.replicator.watchFollowers()
 		}
 	case wire.Message_PRE_VOTE:
 		g.hearCommitted(m)
@@ -94,8 +94,8 @@ func (g *Group) TakeSurveyAnswer(store uint64, answer *wire.Survey) {
 
 // surveyPassed goes on with whatever had too few words without it.
 func (g *Group) surveyPassed() {
-	if g.leader != nil {
-		g.countQuorum()
+	if g.Leads() {
+		g.replicator.countQuorum()
 	} else {
 		g.campaigns, g.campaignAt = 0, g.clock.Now()+g.stagger()
 		g.clock.WakeAt(g.campaignAt)
@@ -105,9 +105,9 @@ func (g *Group) surveyPassed() {
 
 // recount is called after anything that may have made a quorum of the words in hand.
 func (g *Group) recount() {
-	if g.leader == nil {
+	if !g.Leads() {
 		g.countBallot()
 	} else {
-		g.countAcks()
+		g.replicator.countAcks()
 	}
 }

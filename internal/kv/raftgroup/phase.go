@@ -62,10 +62,8 @@ type run struct {
 // pulse is the part of a run that every entry uses.
 type pulse struct {
 	// lead is the leader's replica ID, or 0.
-	lead uint64
-	// leader is set while this replica leads.
-	leader *leader
-	stuck  *stuckCommit
+	lead  uint64
+	stuck *stuckCommit
 }
 
 // Running reports whether Raft runs.
@@ -105,6 +103,7 @@ func (g *Group) stop() {
 	g.log.end()
 	g.config.end()
 	g.tally.end()
+	g.replicator.end()
 	if g.run = nil; g.phase == halting {
 		g.become(halted)
 	} else {
@@ -161,14 +160,8 @@ func (g *Group) Tick() (leading bool) {
 		g.owner.CollectIfObsolete()
 		g.clock.WakeIn(haltedCheck)
 	case g.run == nil:
-	case g.leader != nil:
-		if l := g.leader; l.recountAt != 0 && g.clock.Due(l.recountAt) {
-			l.recountAt = 0
-			g.countAcks()
-		}
-		if g.tickFollowers(); g.config.paused != nil {
-			g.giveWay()
-		}
+	case g.Leads():
+		g.replicator.tick()
 		return true
 	default:
 		g.tickElection()
@@ -179,10 +172,10 @@ func (g *Group) Tick() (leading bool) {
 // PeerChanged takes a change in a store's health, and reports whether it calls for a Tick.
 func (g *Group) PeerChanged(c peers.Change) bool {
 	switch member := g.config.desc().OnStore(c.Store) != nil; {
-	case g.run == nil, g.leader != nil && !member:
+	case g.run == nil, g.Leads() && !member:
 		return false
-	case g.leader != nil:
-		g.followerChanged(c)
+	case g.Leads():
+		g.replicator.followerChanged(c)
 	case g.lead == 0:
 		if c.Health != peers.Silent && member {
 			g.campaigns, g.campaignAt = 0, g.clock.Now()+g.stagger()

@@ -17,10 +17,13 @@ func (g *Group) Prefetch(depth int) {
 	case depth == 1:
 		prefetch.Value(g.log.entries)
 		prefetch.Value(g.config.members)
-		prefetch.Value(g.leader)
+		if g.Leads() {
+			prefetch.Value(&g.replicator.wiring)
+			prefetch.Value(&g.replicator.leader)
+		}
 	case depth == 2:
-		if g.log.entries.PrefetchEnds(); g.leader != nil && len(g.leader.followers) > len(g.leader.room) {
-			for _, f := range g.leader.followers {
+		if g.log.entries.PrefetchEnds(); g.Leads() && len(g.replicator.followers) > len(g.replicator.room) {
+			for _, f := range g.replicator.followers {
 				prefetch.Value(f)
 			}
 		}

@@ -138,7 +138,7 @@ func TestStuckLeaderWithNoQuorumStandsDown(t *testing.T) {
 		g.seekVotes()
 		host.sync(math.MaxInt)
 		hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
-		g.leader.quorum = quorum
+		g.replicator.quorum = quorum
 		if g.StepDownIfStuck(); !g.Leads() {
 			t.Fatal("it stood down before a commit was overdue")
 		}
@@ -180,19 +180,19 @@ func TestFollowerThatWasLeftBehindIsNotCaughtUpByWhatItLackedThen(t *testing.T) 
 		hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: from, Term: g.log.meta.Term, Index: index})
 	}
 	lacked, _ := write(g, host)
-	g.leader.follower(3).checkedLast = lacked // at the last check before it fell silent
+	g.replicator.follower(3).checkedLast = lacked // at the last check before it fell silent
 	last := lacked
 	for range 2 * caughtUpWithin {
 		last, _ = write(g, host)
 	}
 	acknowledge(2, last)
-	g.watchFollowers()
+	g.replicator.watchFollowers()
 	host.leapt += followerCheck
-	g.tickFollowers()
-	if acknowledge(3, lacked); g.CaughtUp(3) {
+	g.replicator.tickFollowers()
+	if acknowledge(3, lacked); g.replicator.CaughtUp(3) {
 		t.Errorf("it counts as caught up, and lacks %d entries", last-lacked)
 	}
-	if acknowledge(3, last); !g.CaughtUp(3) {
+	if acknowledge(3, last); !g.replicator.CaughtUp(3) {
 		t.Error("it has every entry, and does not count as caught up")
 	}
 }

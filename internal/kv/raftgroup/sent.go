@@ -33,6 +33,8 @@ type sentAppend struct {
 	acked bool
 }
 
+func (g *Group) sendInFrame(store uint64, m *wire.Message) { g.host.Link(store, g.rangeID).send(g, m) }
+
 // send puts an append in the link's frame.
 func (l *Link) send(g *Group, m *wire.Message) {
 	f := l.frame()
@@ -48,7 +50,7 @@ func (l *Link) send(g *Group, m *wire.Message) {
 }
 
 // stillLeads reports whether the append's sender leads in the same term, and so has the same log up to there.
-func (e *extent) stillLeads() bool { return e.g.Leads() && e.g.log.meta.Term == e.term }
+func (e *extent) stillLeads() bool { return e.g.replicator.term == e.term }
 
 // takeAcks takes each number in a run as an APPEND_RESPONSE.
 func (l *Link) takeAcks(lo, hi uint64) {
@@ -61,8 +63,8 @@ func (l *Link) takeAcks(lo, hi uint64) {
 	prefetch.Each(l.sent[at:hi-l.first], ackDepth, func(s *sentAppend, depth int) { s.g.Prefetch(depth) }, func(s *sentAppend) {
 		if s.acked = true; s.stillLeads() {
 			answer.From, answer.Index = s.replica, s.last
-			if s.g.stepFromFollower(l.Peer, &answer); at < l.reviewed {
-				s.g.watchFollowers()
+			if s.g.replicator.stepFromFollower(l.Peer, &answer); at < l.reviewed {
+				s.g.replicator.watchFollowers()
 			}
 		}
 		at++
@@ -75,7 +77,7 @@ func (l *Link) AwaitsAcks() bool {
 	const few = 8
 	owed := l.sent[max(l.forgotten, int(max(l.answered, l.first)-l.first)):]
 	return len(owed) > few || slices.ContainsFunc(owed, func(s sentAppend) bool {
-		return s.stillLeads() && (s.last > s.g.log.meta.Commit || s.g.leader.checkAt != 0 || s.g.leader.transferee != 0)
+		return s.stillLeads() && (s.last > s.g.log.meta.Commit || s.g.replicator.checkAt != 0 || s.g.replicator.transferee != 0)
 	})
 }
 
@@ -86,19 +88,18 @@ func (l *Link) review(now time.Duration, frame *wire.Frame) {
 		if !s.stillLeads() {
 			continue
 		}
-		g, f := s.g, s.g.leader.follower(s.replica)
+		g, f := s.g, s.g.replicator.follower(s.replica)
 		committed := s.acked && s.last <= g.log.meta.Commit
-		switch g.raiseKept(); {
+		switch g.replicator.raiseKept(); {
 		case f == nil:
 		case committed && s.last <= g.log.kept:
-			frame.Kept, f.told, f.toldKept = wire.Runs(frame.Kept).With(number), max(f.told, s.last), max(f.toldKept, s.last)
-			if g.Truncate(); g.leader.keptUntold {
-				g.watchFollowers()
-			}
+			frame.Kept = wire.Runs(frame.Kept).With(number)
+			g.replicator.toldKept(f, s.last)
 		case committed && now >= s.at+keptWait:
-			frame.Committed, f.told, g.leader.keptUntold = wire.Runs(frame.Committed).With(number), max(f.told, s.last), true
+			frame.Committed = wire.Runs(frame.Committed).With(number)
+			g.replicator.toldCommitted(f, s.last)
 		case now >= s.at+followerCheck, !s.acked && number < l.answered: // it is late, lost or refused
-			g.watchFollowersFrom(s.at)
+			g.replicator.watchFollowersFrom(s.at)
 		default:
 			return
 		}

@@ -12,7 +12,8 @@ func (g *Group) follow(term, lead uint64) {
 // takeRole follows a change of term or leader, and ends any campaign. It publishes before any
 // message is sent, so a deposed leader serves no read once it has voted.
 func (g *Group) takeRole(lead uint64) {
-	g.lead, g.leader, g.stuck, g.ballots = lead, nil, nil, ballots{}
+	g.lead, g.stuck, g.ballots = lead, nil, ballots{}
+	g.replicator.end()
 	if lead == 0 {
 		g.campaignAt = max(g.campaignAt, g.clock.Now()+g.campaignBackoff())
 	} else {

@@ -98,7 +98,7 @@ func (o forRaft) Elected() {
 	r := o.r
 	r.leading = controller.New(controller.Config{
 		Env: &r.env.Env, Pacing: r.env.Pacing, Host: r.host, Clock: &r.clock, Range: forController{r}, Meter: &r.meter,
-		Group: &r.raft, Tally: r.raft.Tally(),
+		Group: &r.raft, Replicator: r.raft.Replicator(), Tally: r.raft.Tally(),
 	})
 	r.requests.Elected(r.leading)
 }

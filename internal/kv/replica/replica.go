@@ -173,7 +173,7 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info.InDoubt = v.Recall.InDoubt()
 	info.Complete = v.Locks.Resolved(v.Closed())
 	if v.Leader == r.env.Store {
-		r.raft.Describe(info)
+		r.raft.Replicator().Describe(info)
 	}
 	if info.Route == nil {
 		info.Route = &seampb.Route{Range: &seampb.Descriptor{Id: r.rangeID, Start: v.Start}}

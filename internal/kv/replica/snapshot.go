@@ -13,7 +13,7 @@ import (
 // PinSnapshot returns a snapshot for a store's replica, or nils if it no longer
 // needs one. The data is exactly that of the header's index. Call it on the worker.
 func (r *Replica) PinSnapshot(store uint64) (*wire.SnapshotHeader, *mvcc.View) {
-	h := r.raft.BeginSending(store)
+	h := r.raft.Replicator().BeginSending(store)
 	if h == nil {
 		return nil, nil
 	}

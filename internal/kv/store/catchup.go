@@ -20,7 +20,7 @@ const (
 // replays is a worker's part in sending followers what they have missed. It gives way to requests,
 // since the stores that are left may only just be carrying the load.
 type replays struct {
-	line []*raftgroup.Group
+	line []*raftgroup.Replicator
 	// turns counts those that the first in line has had.
 	turns int
 	// The round that began at grantedAt was granted so many entries, and has the allowance left.
@@ -32,7 +32,7 @@ type replays struct {
 
 func (w *worker) ReplayAllowance() *int { return &w.replays.allowance }
 
-func (w *worker) AwaitReplay(g *raftgroup.Group) { w.replays.line = append(w.replays.line, g) }
+func (w *worker) AwaitReplay(g *raftgroup.Replicator) { w.replays.line = append(w.replays.line, g) }
 
 func (w *worker) HurryReplay() { w.replays.restUntil, w.replays.hurryUntil = 0, w.now+hurryFor }
 

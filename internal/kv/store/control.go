@@ -236,13 +236,13 @@ func (c *control) Send(store uint64, t *wire.Transfer) {
 func (w *worker) OfferSnapshot(r *replica.Replica, store uint64) {
 	c, member := w.store.control, r.View().RangeState.Range.OnStore(store)
 	offer := transfer.Offer{
-		To: store, Priority: transfer.PriorityOf(member, r.Raft().Needs(store)), Bytes: r.View().Sizes().Stored,
+		To: store, Priority: transfer.PriorityOf(member, r.Raft().Replicator().Needs(store)), Bytes: r.View().Sizes().Stored,
 		Pin: func(pinned func(*wire.SnapshotHeader, *mvcc.View)) {
 			w.Post(func() { pinned(r.PinSnapshot(store)) })
 		},
-		NoRoom:  func() { w.Post(func() { r.Raft().SnapshotFoundNoRoom(store) }) },
+		NoRoom:  func() { w.Post(func() { r.Raft().Replicator().SnapshotFoundNoRoom(store) }) },
 		Differs: func() { w.Post(func() { r.SnapshotContradicted(store) }) },
-		Ended:   func(installed bool) { w.Post(func() { r.Raft().SnapshotEnded(store, installed) }) },
+		Ended:   func(installed bool) { w.Post(func() { r.Raft().Replicator().SnapshotEnded(store, installed) }) },
 	}
 	c.Post(func() { c.sender.Offer(offer) })
 }

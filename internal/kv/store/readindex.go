@@ -18,7 +18,7 @@ func (s forReads) Mono() time.Duration { return s.runtime.Mono() }
 func (s forReads) Send(b *wire.Batch)  { s.send(b) }
 func (s forReads) Wake()               { s.control.wake() }
 func (s forReads) CheckLeadership(r *replica.Replica) {
-	s.workerOf(r.RangeID()).Post(r.Raft().CheckLeadership)
+	s.workerOf(r.RangeID()).Post(r.Raft().Replicator().CheckLeadership)
 }
 
 type readAnswer struct {

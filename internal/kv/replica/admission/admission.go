@@ -24,8 +24,6 @@ import (
 // Group is the replica's Raft group, as package raftgroup describes it.
 type Group interface {
 	AskToAdvance(to int64)
-	HurryNotices()
-	MustWaitForRoom() bool
 	ProbeLeader()
 	ProposeChange(c *wire.Change) (index uint64, ok bool)
 	ProposeWrites(writes *wire.Writes) (index uint64, ok bool)
@@ -35,17 +33,14 @@ type Group interface {
 	Applied() rangestate.Position
 	Committed() uint64
 	CutOff() bool
-	Full() bool
 	GivingWay() bool
 	Halted() string
 	HasLeader() bool
 	CanApply() bool
 	HasLoggedChanges() bool
-	HasQuorum() bool
 	ID() uint64
 	Leads() bool
 	Paused() bool
-	Ration() (bytesPerSecond int64)
 	Running() bool
 	Serving() bool
 	Term() uint64
@@ -54,6 +49,7 @@ type Group interface {
 
 	Log() *raftgroup.Log
 	Tally() *raftgroup.Tally
+	Replicator() *raftgroup.Replicator
 }
 
 // Host is the replica's worker, as package replica describes it.

@@ -90,5 +90,5 @@ func (q *Queue) AdvanceTo(to int64) {
 	if to > q.machine.Data.Closed && !coming {
 		q.proposeWrites(&wire.Writes{Proposed: max(now, to)})
 	}
-	q.raft.HurryNotices()
+	q.raft.Replicator().HurryNotices()
 }

@@ -112,7 +112,7 @@ func (q *Queue) Handle(c Call) {
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica is from an earlier release, and has yet to match a peer's")
 	case followerRead && closed != "" && !q.raft.Serving(): // it may only be behind
 		q.refuse(c, seampb.Error_UNAVAILABLE, closed)
-	case closed != "" && q.raft.Serving() && (followerRead || q.raft.HasQuorum()):
+	case closed != "" && q.raft.Serving() && (followerRead || q.raft.Replicator().HasQuorum()):
 		q.refuse(c, seampb.Error_CLOSED, closed)
 	case followerRead:
 		q.handleFollowerRead(c)
@@ -122,7 +122,7 @@ func (q *Queue) Handle(c Call) {
 		q.redirect(c)
 	case request.RangeOp != nil && request.RangeOp.Kind == seampb.RangeOp_DESCRIBE && q.raft.Serving():
 		q.describe(c)
-	case !q.raft.Serving() || !q.raft.HasQuorum():
+	case !q.raft.Serving() || !q.raft.Replicator().HasQuorum():
 		q.park(c, cmp.Or(q.raft.Tally().WhyWaiting(), "no majority is reachable"))
 	case q.machine.State.HasDiverged(q.raft.ID()):
 		q.park(c, "this replica's data is wrong, and another is to lead")

@@ -70,7 +70,7 @@ func (q *Queue) refusals(fenced bool) refusals {
 	} else if q.leading.fences.anyStarved(q.host.Now()) {
 		r.fenced = barAll
 	}
-	if q.env.Space() != storeenv.Ample || q.raft.Full() || q.env.Engine.Overloaded() || q.locksAreFull() {
+	if q.env.Space() != storeenv.Ample || q.raft.Replicator().Full() || q.env.Engine.Overloaded() || q.locksAreFull() {
 		r.flags |= steps.Grows
 	}
 	if q.tombstonesAreFull() {
@@ -129,7 +129,7 @@ func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
 	if len(w.Step.Locks) > 0 {
 		q.noteRivals(w.Step, response.Step)
 	}
-	if len(w.Step.Parts) > 0 && q.raft.Ration() != 0 {
+	if len(w.Step.Parts) > 0 && q.raft.Replicator().Ration() != 0 {
 		response.Step.Pause = int64(max(q.rate.nextRation()-q.host.Now(), 0))
 	}
 	// The store finds a key's range by itself, so nothing else would tell the coordinator of a split.

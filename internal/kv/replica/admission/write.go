@@ -39,7 +39,7 @@ func (q *Queue) handleWrite(c Call) {
 		q.refuse(c, seampb.Error_OVERLOADED, "too many writes")
 	case w.DeletesSpan() && q.tombstonesAreFull():
 		q.refuse(c, seampb.Error_OVERLOADED, "too many span deletes await collection")
-	case (q.env.Space() != storeenv.Ample || q.raft.Full()) && storeenv.AddsData(w):
+	case (q.env.Space() != storeenv.Ample || q.raft.Replicator().Full()) && storeenv.AddsData(w):
 		q.refuse(c, seampb.Error_OVERLOADED, "the disk is full")
 	case q.leading.Transferring():
 		q.park(c, "leadership is being transferred")
@@ -67,7 +67,7 @@ func (q *Queue) ProposeWaiting() {
 		return
 	} else if q.anyFenceable() && q.fencedOff() {
 		q.proposeSteps()
-	} else if ration := q.raft.Ration(); ration != 0 {
+	} else if ration := q.raft.Replicator().Ration(); ration != 0 {
 		q.proposeRationed(ration)
 	} else {
 		q.proposeWaitingWrites(false)
@@ -104,7 +104,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 	if q.lackedRoom { // what has gathered meanwhile must not take a small log past its limit in one entry
 		fullAt = int(min(entryBytes, q.env.Settings().LogMaxBytes/16))
 	}
-	for len(calls) > 0 && !q.raft.MustWaitForRoom() {
+	for len(calls) > 0 && !q.raft.Replicator().MustWaitForRoom() {
 		p := newProposal(now, min(len(calls), entryCalls))
 		writes, named := &p.writes, false
 		writes.Strict = true

@@ -14,29 +14,29 @@ import (
 // shedAfter is how long nothing must commit first, besides syncsToShed syncs.
 const shedAfter, syncsToShed = 2 * time.Second, 8
 
-func (g *Group) shedTail() {
-	l, now := g.leader, g.clock.Now()
+func (r *Replicator) shedTail() {
+	now := r.clock.Now()
 	switch {
-	case !l.full || g.log.meta.Commit == g.log.lastIndex():
-		l.stuckSince = 0
-	case l.stuckSince == 0 || l.stuckAt != g.log.meta.Commit:
-		l.stuckAt, l.stuckSince = g.log.meta.Commit, now
-	case now-l.stuckSince >= shedAfter+syncsToShed*g.tally.SlowestSync():
-		if f := g.heirWithoutTail(); f != nil {
+	case !r.full || r.log.meta.Commit == r.log.lastIndex():
+		r.stuckSince = 0
+	case r.stuckSince == 0 || r.stuckAt != r.log.meta.Commit:
+		r.stuckAt, r.stuckSince = r.log.meta.Commit, now
+	case now-r.stuckSince >= shedAfter+syncsToShed*r.tally.SlowestSync():
+		if f := r.heirWithoutTail(); f != nil {
 			f.askedAt = now
-			g.askToLead(f)
+			r.askToLead(f)
 		}
-		l.stuckSince = now
+		r.stuckSince = now
 	}
 }
 
 // heirWithoutTail returns the voter to ask, if any. They take turns, the longest log first, since one may be unable to write its vote.
 // A snapshot that is under way comes first.
-func (g *Group) heirWithoutTail() (heir *follower) {
-	for _, f := range g.leader.followers {
+func (r *Replicator) heirWithoutTail() (heir *follower) {
+	for _, f := range r.followers {
 		if f.offered {
 			return nil
-		} else if g.electableWithoutTail(f) && (heir == nil || cmp.Or(cmp.Compare(f.askedAt, heir.askedAt), cmp.Compare(heir.reach(), f.reach())) < 0) {
+		} else if r.electableWithoutTail(f) && (heir == nil || cmp.Or(cmp.Compare(f.askedAt, heir.askedAt), cmp.Compare(heir.reach(), f.reach())) < 0) {
 			heir = f
 		}
 	}
@@ -44,15 +44,15 @@ func (g *Group) heirWithoutTail() (heir *follower) {
 }
 
 // electableWithoutTail reports whether a follower is an exhausted voter that lacks some of the tail, and that a majority could elect.
-func (g *Group) electableWithoutTail(heir *follower) bool {
-	if !g.config.isVoter(heir.replica) || g.env.Peers.Health(heir.store) != peers.Exhausted || heir.reach() < g.log.meta.Commit || heir.reach() == g.log.lastIndex() {
+func (r *Replicator) electableWithoutTail(heir *follower) bool {
+	if !r.config.isVoter(heir.replica) || r.env.Peers.Health(heir.store) != peers.Exhausted || heir.reach() < r.log.meta.Commit || heir.reach() == r.log.lastIndex() {
 		return false
 	}
-	backers := g.config.members.Where(func(m quorum.Member) bool {
-		f := g.leader.follower(m.Replica)
+	backers := r.config.members.Where(func(m quorum.Member) bool {
+		f := r.follower(m.Replica)
 		return f != nil && f.reach() <= heir.reach()
 	})
-	return g.config.members.Majority(backers & g.tally.membersAtLeast(peers.Sick) & g.tally.countingInFull())
+	return r.config.members.Majority(backers & r.tally.membersAtLeast(peers.Sick) & r.tally.countingInFull())
 }
 
 // reach is about where its log ends. One that takes no entry of a new leader never matches any.

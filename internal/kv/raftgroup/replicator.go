@@ -19,8 +19,32 @@ const (
 	neededFor = 5 * time.Second
 )
 
+// Replicator is a leader's side of Raft. It sends each follower what it lacks, as entries or as a snapshot,
+// and commits what the Tally says that enough of them have. It adds nothing to the log, and never changes the term.
+//
+// All that it knows holds for one term, and starts from nothing in the next. While the replica does not lead, it has no followers.
+type Replicator struct {
+	*wiring
+	log    *Log
+	config *Config
+	tally  *Tally
+	group  carrier
+	leader
+	condition condition
+}
+
+// A carrier is all that a Replicator asks of its group.
+type carrier interface {
+	// sendInFrame sends an append by the link to a store, which will bring its answer to the group.
+	sendInFrame(store uint64, m *wire.Message)
+	// Halt is for an entry that no follower would take.
+	Halt(index uint64, why error)
+}
+
 // leader is what a replica knows only while it leads, for one term.
 type leader struct {
+	// term is 0 while it does not.
+	term  uint64
 	since time.Duration
 	// firstIndex is the term's first entry.
 	firstIndex uint64
@@ -81,47 +105,61 @@ type follower struct {
 	catchUp
 }
 
-// beginLeading appends an entry, since only one of its own term lets a leader commit.
-func (g *Group) beginLeading() {
-	first := g.log.lastIndex() + 1
-	g.leader = &leader{since: g.clock.Now(), firstIndex: first, hurry: first}
-	g.leader.followers = g.leader.listRoom[:0]
-	g.appendToLog(first, g.log.meta.Term, g.firstEntry())
-	g.owner.Elected()
-	g.env.Counters.Elections.Add(1)
-	g.logger().Debug("leading", "term", g.log.meta.Term)
-	g.trackMembers()
+func (r *Replicator) init(w *wiring, log *Log, config *Config, tally *Tally, group carrier) {
+	r.wiring, r.log, r.config, r.tally, r.group = w, log, config, tally, group
+}
+
+// begin starts a term, whose first entry comes next. Call trackMembers once that is logged.
+func (r *Replicator) begin() {
+	first := r.log.lastIndex() + 1
+	r.leader = leader{term: r.log.meta.Term, since: r.clock.Now(), firstIndex: first, hurry: first}
+	r.followers = r.listRoom[:0]
+}
+
+func (r *Replicator) end() { r.leader = leader{} }
+
+func (r *Replicator) leads() bool { return r.term != 0 }
+
+// tick does whatever is due.
+func (r *Replicator) tick() {
+	if r.recountAt != 0 && r.clock.Due(r.recountAt) {
+		r.recountAt = 0
+		r.countAcks()
+	}
+	if r.tickFollowers(); r.config.paused != nil {
+		r.giveWay()
+	}
 }
 
 // trackMembers brings the followers into line with the descriptor.
-func (g *Group) trackMembers() {
-	l, desc := g.leader, g.config.desc()
-	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return desc.Replica(f.replica) == nil })
+func (r *Replicator) trackMembers() {
+	desc := r.config.desc()
+	r.followers = slices.DeleteFunc(r.followers, func(f *follower) bool { return desc.Replica(f.replica) == nil })
 	for _, m := range desc.Members {
-		if m.Replica != g.id && l.follower(m.Replica) == nil {
-			*l.addFollower() = follower{replica: m.Replica, store: m.Store, flow: flow{next: g.log.lastIndex()}, advancedAt: g.clock.Now()}
+		if m.Replica != r.id && r.follower(m.Replica) == nil {
+			*r.addFollower() = follower{replica: m.Replica, store: m.Store, flow: flow{next: r.log.lastIndex()}, advancedAt: r.clock.Now()}
 		}
 	}
-	if !g.config.isVoter(l.transferee) {
-		l.transferee = 0
+	if !r.config.isVoter(r.transferee) {
+		r.transferee = 0
 	}
-	g.countQuorum()
-	g.reviewIncarnations()
-	g.watchFollowers()
+	r.countQuorum()
+	r.reviewIncarnations()
+	r.watchFollowers()
 }
 
-func (l *leader) addFollower() (f *follower) {
-	if l.roomUsed < len(l.room) {
-		f, l.roomUsed = &l.room[l.roomUsed], l.roomUsed+1
+func (r *Replicator) addFollower() (f *follower) {
+	if r.roomUsed < len(r.room) {
+		f, r.roomUsed = &r.room[r.roomUsed], r.roomUsed+1
 	} else {
 		f = new(follower)
 	}
-	l.followers = append(l.followers, f)
+	r.followers = append(r.followers, f)
 	return f
 }
 
-func (l *leader) follower(replica uint64) *follower {
-	for _, f := range l.followers {
+func (r *Replicator) follower(replica uint64) *follower {
+	for _, f := range r.followers {
 		if f.replica == replica {
 			return f
 		}
@@ -129,10 +167,10 @@ func (l *leader) follower(replica uint64) *follower {
 	return nil
 }
 
-func (g *Group) followerChanged(c peers.Change) {
-	defer g.noteCondition()
-	g.countQuorum()
-	f := g.leader.follower(g.config.desc().OnStore(c.Store).Replica)
+func (r *Replicator) followerChanged(c peers.Change) {
+	defer r.noteCondition()
+	r.countQuorum()
+	f := r.follower(r.config.desc().OnStore(c.Store).Replica)
 	if f == nil {
 		return
 	}
@@ -140,131 +178,113 @@ func (g *Group) followerChanged(c peers.Change) {
 		f.rationing = rationing{} // if it is behind now, that is not for being slow
 	}
 	if c.Health == peers.Silent || c.Restarted {
-		f.endSpell(g.clock.Now())
+		f.endSpell(r.clock.Now())
 		if f.interrupt(); !f.offered {
 			f.holdUntil = 0
 		}
 	}
 	if c.Health != peers.Silent {
 		f.unanswered, f.silent = 0, false
-		g.reviewIncarnations()
-		g.heartbeat(f.replica)
-		g.watchFollowers()
+		r.reviewIncarnations()
+		r.heartbeat(f.replica)
+		r.watchFollowers()
 	}
 }
 
 // CheckLeadership has a leader whose ReadIndex failed find out whether it was deposed.
-func (g *Group) CheckLeadership() {
-	if !g.Leads() {
+func (r *Replicator) CheckLeadership() {
+	if !r.leads() {
 		return
 	}
-	if l := g.leader; g.clock.Now() >= l.leadershipCheckedAt+followerCheck {
-		l.leadershipCheckedAt = g.clock.Now()
-		for _, f := range l.followers {
-			g.heartbeat(f.replica)
+	if r.clock.Now() >= r.leadershipCheckedAt+followerCheck {
+		r.leadershipCheckedAt = r.clock.Now()
+		for _, f := range r.followers {
+			r.heartbeat(f.replica)
 		}
 	}
 }
 
 // watchFollowers unquiesces the range until its followers are up to date.
-func (g *Group) watchFollowers() {
-	g.watchFollowersFrom(g.clock.Now())
+func (r *Replicator) watchFollowers() {
+	r.watchFollowersFrom(r.clock.Now())
 }
 
-func (g *Group) watchFollowersFrom(since time.Duration) {
-	if l := g.leader; l.checkAt == 0 {
-		l.checkAt = max(since+followerCheck, g.clock.Now())
-		g.clock.WakeAt(l.checkAt)
+func (r *Replicator) watchFollowersFrom(since time.Duration) {
+	if r.checkAt == 0 {
+		r.checkAt = max(since+followerCheck, r.clock.Now())
+		r.clock.WakeAt(r.checkAt)
 	}
 }
 
-func (g *Group) tickFollowers() {
-	l := g.leader
-	if l.checkAt == 0 || !g.clock.Due(l.checkAt) {
+func (r *Replicator) tickFollowers() {
+	if r.checkAt == 0 || !r.clock.Due(r.checkAt) {
 		return
 	}
-	l.checkAt, l.keptUntold = 0, false
-	g.Truncate()
-	last := g.log.lastIndex()
-	for _, f := range l.followers {
+	r.checkAt, r.keptUntold = 0, false
+	r.truncate()
+	last := r.log.lastIndex()
+	for _, f := range r.followers {
 		// One that has restarted may have lost what it matched, and may not know of the range.
 		behind := f.match < last || !f.flowing
-		if behind && g.leavesBehind(f) {
+		if behind && r.leavesBehind(f) {
 			f.checkedLast = last // or it would count as caught up on its return, with what the log held when it left
 			continue             // its return will unquiesce the range
 		}
 		if f.match == f.checkedMatch && (f.match < f.checkedLast || f.match == last && !f.flowing) {
 			if f.unanswered++; f.unanswered <= 3 || f.unanswered%maxBeatSkip == 0 {
-				g.heartbeat(f.replica)
+				r.heartbeat(f.replica)
 			}
 		}
 		f.checkedMatch, f.checkedLast = f.match, last
-		if l.awaitsReplay && f.match < g.log.applied.Index && g.log.meta.Commit < last && g.Needs(f.store) {
-			g.host.HurryReplay()
+		if r.awaitsReplay && f.match < r.log.applied.Index && r.log.meta.Commit < last && r.Needs(f.store) {
+			r.host.HurryReplay()
 		}
-		g.notify(f)
-		g.considerSnapshot(f)
+		r.notify(f)
+		r.considerSnapshot(f)
 		if behind || f.told < last {
-			g.watchFollowers()
+			r.watchFollowers()
 		}
 	}
-	g.shedTail()
-	g.noteCondition()
+	r.shedTail()
+	r.noteCondition()
 }
 
 // leavesBehind reports whether to stop trying to bring a follower up to date. One
 // whose disk is stalled or exhausted is pressed only if some range has no majority without it.
-func (g *Group) leavesBehind(f *follower) bool {
-	health := g.env.Peers.Health(f.store)
+func (r *Replicator) leavesBehind(f *follower) bool {
+	health := r.env.Peers.Health(f.store)
 	f.silent = health == peers.Silent
 	unwell := health == peers.Sick || health == peers.Exhausted
-	f.pressed = unwell && (g.clock.Now() < f.neededUntil || !g.config.desc().Replica(f.replica).Learner && !g.tally.enoughAtLeast(peers.Healthy))
+	f.pressed = unwell && (r.clock.Now() < f.neededUntil || !r.config.desc().Replica(f.replica).Learner && !r.tally.enoughAtLeast(peers.Healthy))
 	return health != peers.Healthy && !f.pressed
 }
 
 // takePoke answers a follower that asks for a heartbeat.
-func (g *Group) takePoke(m *wire.Message) {
-	if f := g.leader.follower(m.From); f != nil && m.Pressing {
-		f.neededUntil = g.clock.Now() + neededFor
-		g.watchFollowers()
+func (r *Replicator) takePoke(m *wire.Message) {
+	if f := r.follower(m.From); f != nil && m.Pressing {
+		f.neededUntil = r.clock.Now() + neededFor
+		r.watchFollowers()
 	}
-	g.heartbeat(m.From)
+	r.heartbeat(m.From)
 }
 
-func (g *Group) heartbeat(replica uint64) {
-	if f := g.leader.follower(replica); f != nil {
-		m := g.commitNotice(f)
+func (r *Replicator) heartbeat(replica uint64) {
+	if f := r.follower(replica); f != nil {
+		m := r.commitNotice(f)
 		m.Kind = wire.Message_HEARTBEAT
-		g.config.introduce(m)
-		g.config.send(m)
-	}
-}
-
-func (g *Group) notify(f *follower) {
-	if min(f.match, g.log.meta.Commit) > f.told || f.flowing && g.log.kept > f.toldKept {
-		g.config.send(g.commitNotice(f))
-	}
-}
-
-func (g *Group) commitNotice(f *follower) *wire.Message {
-	f.told, f.toldKept = min(f.match, g.log.meta.Commit), g.log.kept
-	return &wire.Message{Kind: wire.Message_NOTICE, To: f.replica, Term: g.log.meta.Term, Commit: f.told, Kept: f.toldKept, ToIncarnation: f.incarnation}
-}
-
-// HurryNotices sends commit notices without delay, until the followers know that everything
-// proposed so far is committed.
-func (g *Group) HurryNotices() {
-	l := g.leader
-	l.hurry = g.log.lastIndex()
-	for _, f := range l.followers {
-		if f.told < min(f.match, g.log.meta.Commit) {
-			g.notify(f)
-		}
+		r.config.introduce(m)
+		r.config.send(m)
 	}
 }
 
 // reviewIncarnations has the leader compare its log with the stores that it hears.
-func (g *Group) reviewIncarnations() {
-	g.leader.reviewing = true
-	g.advanceSoon()
+func (r *Replicator) reviewIncarnations() {
+	r.reviewing = true
+	r.advanceSoon()
+}
+
+// takeReview reports whether that was asked for since it was last called.
+func (r *Replicator) takeReview() (due bool) {
+	due, r.reviewing = r.reviewing, false
+	return due
 }

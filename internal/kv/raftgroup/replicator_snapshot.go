@@ -38,43 +38,43 @@ type catchUp struct {
 }
 
 // needsSnapshotSince returns 0 for a follower that the log can serve.
-func (g *Group) needsSnapshotSince(f *follower) time.Duration {
+func (r *Replicator) needsSnapshotSince(f *follower) time.Duration {
 	switch {
-	case g.config.appliedMembers.Position(f.replica) < 0: // a paused leader's data is from before it was a member
+	case r.config.appliedMembers.Position(f.replica) < 0: // a paused leader's data is from before it was a member
 		return 0
-	case !g.owner.MaySendSnapshot(f.replica):
+	case !r.owner.MaySendSnapshot(f.replica):
 		return 0
 	case f.neededAt != 0:
 		return f.neededAt
-	case f.stuck != 0 && f.stuck <= g.log.applied.Index:
+	case f.stuck != 0 && f.stuck <= r.log.applied.Index:
 		return f.stuckSince
 	}
 	return 0
 }
 
-func (g *Group) considerSnapshot(f *follower) {
+func (r *Replicator) considerSnapshot(f *follower) {
 	if f.offered || f.neededAt == 0 && f.stuck == 0 {
 		return
 	}
-	if !g.config.mayReplace(g.id, f.replica) && g.Needs(f.store) {
-		g.giveWayToASender(f)
+	if !r.config.mayReplace(r.id, f.replica) && r.Needs(f.store) {
+		r.giveWayToASender(f)
 	}
-	since := g.needsSnapshotSince(f)
-	if since != 0 && g.owner.SplitsFirst() && g.clock.Now() < since+splitGrace {
+	since := r.needsSnapshotSince(f)
+	if since != 0 && r.owner.SplitsFirst() && r.clock.Now() < since+splitGrace {
 		return
 	}
-	if since != 0 && (g.config.desc().Replica(f.replica).Learner || g.clock.Now() >= since+voterGrace) {
+	if since != 0 && (r.config.desc().Replica(f.replica).Learner || r.clock.Now() >= since+voterGrace) {
 		f.offered = true
-		g.owner.OfferSnapshot(f.store)
+		r.owner.OfferSnapshot(f.store)
 	}
 }
 
 // giveWayToASender is for a leader that can commit nothing until a follower has had a snapshot, and may send it none.
 // Its controller makes no transfer without a commit, so it asks a voter that may send one to take over.
-func (g *Group) giveWayToASender(needy *follower) {
-	for _, f := range g.leader.followers {
-		if f != needy && g.config.isVoter(f.replica) && f.match == g.log.lastIndex() && g.config.mayReplace(f.replica, needy.replica) {
-			g.askToLead(f)
+func (r *Replicator) giveWayToASender(needy *follower) {
+	for _, f := range r.followers {
+		if f != needy && r.config.isVoter(f.replica) && f.match == r.log.lastIndex() && r.config.mayReplace(f.replica, needy.replica) {
+			r.askToLead(f)
 			return
 		}
 	}
@@ -82,71 +82,62 @@ func (g *Group) giveWayToASender(needy *follower) {
 
 // SnapshotIsDue reports whether a voter that has yet to follow this leader needs a snapshot, and its store is fit to take one.
 // A refused one is still due, since a right half's is refused until the left half has caught up.
-func (g *Group) SnapshotIsDue() bool {
-	return slices.ContainsFunc(g.config.desc().Members, func(m *seampb.Member) bool {
-		f := g.followerOn(m.Store)
+func (r *Replicator) SnapshotIsDue() bool {
+	return slices.ContainsFunc(r.config.desc().Members, func(m *seampb.Member) bool {
+		f := r.followerOn(m.Store)
 		return f != nil && !m.Learner && !f.cramped && f.match == 0 && (f.neededAt != 0 || f.failures > 0) &&
-			g.env.Peers.Health(m.Store) == peers.Healthy
+			r.env.Peers.Health(m.Store) == peers.Healthy
 	})
 }
 
-func (g *Group) followerOn(store uint64) *follower {
-	if !g.Leads() {
+func (r *Replicator) followerOn(store uint64) *follower {
+	if !r.leads() {
 		return nil
 	}
-	return g.leader.follower(g.config.desc().OnStore(store).GetReplica())
+	return r.follower(r.config.desc().OnStore(store).GetReplica())
 }
 
 // BeginSending returns Raft's part of the header of a snapshot that was offered, or nil if
 // the follower no longer needs one. It holds the log for the snapshot of the applied state.
-func (g *Group) BeginSending(store uint64) *wire.SnapshotHeader {
-	f := g.followerOn(store)
-	if f == nil || !f.offered || g.needsSnapshotSince(f) == 0 {
+func (r *Replicator) BeginSending(store uint64) *wire.SnapshotHeader {
+	f := r.followerOn(store)
+	if f == nil || !f.offered || r.needsSnapshotSince(f) == 0 {
 		return nil
 	}
-	g.beginHold(f)
-	return &wire.SnapshotHeader{From: g.id, FromBoot: g.env.Boot, To: f.replica, Term: g.log.meta.Term, Pressing: f.pressed, Needed: g.Needs(store)}
+	r.beginHold(f)
+	return &wire.SnapshotHeader{From: r.id, FromBoot: r.env.Boot, To: f.replica, Term: r.log.meta.Term, Pressing: f.pressed, Needed: r.Needs(store)}
 }
 
 // Needs reports whether a leader can commit nothing until a store's replica has had a snapshot.
-func (g *Group) Needs(store uint64) bool {
-	f := g.followerOn(store)
-	if f == nil || !g.config.isVoter(f.replica) {
+func (r *Replicator) Needs(store uint64) bool {
+	f := r.followerOn(store)
+	if f == nil || !r.config.isVoter(f.replica) {
 		return false
 	}
-	able := slices.DeleteFunc(g.tally.reachable(), func(w quorum.Word) bool {
-		other := g.leader.follower(w.Replica)
+	able := slices.DeleteFunc(r.tally.reachable(), func(w quorum.Word) bool {
+		other := r.follower(w.Replica)
 		return other == f || other != nil && (other.neededAt != 0 || other.stuck != 0)
 	})
-	return f.pressed || g.config.members.Count(g.tally.credible(able), 0, g.tally.goneMembers()) == quorum.Short
-}
-
-// StepDownWithout ends the term of a leader that can commit nothing until a store has had a snapshot, and reports whether it did.
-func (g *Group) StepDownWithout(store uint64) bool {
-	needs := g.Needs(store)
-	if needs {
-		g.stepDown()
-	}
-	return needs
+	return f.pressed || r.config.members.Count(r.tally.credible(able), 0, r.tally.goneMembers()) == quorum.Short
 }
 
 // SnapshotFoundNoRoom is told that a store has refused a snapshot for want of room.
-func (g *Group) SnapshotFoundNoRoom(store uint64) {
-	if f := g.followerOn(store); f != nil {
+func (r *Replicator) SnapshotFoundNoRoom(store uint64) {
+	if f := r.followerOn(store); f != nil {
 		f.cramped = true
 	}
 }
 
 // LacksLog reports whether a follower can go no further without a snapshot.
-func (g *Group) LacksLog(replica uint64) bool {
-	f := g.leader.follower(replica)
+func (r *Replicator) LacksLog(replica uint64) bool {
+	f := r.follower(replica)
 	return f != nil && (f.neededAt != 0 || f.offered)
 }
 
 // LacksRoom reports whether a follower cannot catch up, since its disk has no room for a snapshot beside its old data.
-func (g *Group) LacksRoom(replica uint64) bool {
-	f := g.leader.follower(replica)
-	if f != nil && g.caughtUp(f) {
+func (r *Replicator) LacksRoom(replica uint64) bool {
+	f := r.follower(replica)
+	if f != nil && r.caughtUp(f) {
 		f.cramped = false
 	}
 	return f != nil && f.cramped
@@ -154,20 +145,20 @@ func (g *Group) LacksRoom(replica uint64) bool {
 
 // SnapshotEnded must be called after every OfferSnapshot. Whatever the outcome, a heartbeat
 // finds out what the follower needs now.
-func (g *Group) SnapshotEnded(store uint64, installed bool) {
-	f := g.followerOn(store)
+func (r *Replicator) SnapshotEnded(store uint64, installed bool) {
+	f := r.followerOn(store)
 	if f == nil {
 		return
 	}
-	now := g.clock.Now()
+	now := r.clock.Now()
 	f.offered, f.neededAt, f.stuckSince, f.holdUntil = false, 0, now, 0
 	if f.failures++; installed {
 		f.holdUntil, f.advancedAt, f.failures, f.cramped = now+holdAfter, now, 0, false
 		f.took = max(now-f.heldAt, time.Millisecond)
-		g.heartbeat(f.replica)
+		r.heartbeat(f.replica)
 	}
 	if installed || f.failures >= maxSnapshotFailures {
-		g.owner.SnapshotSettled(installed)
+		r.owner.SnapshotSettled(installed)
 	}
-	g.watchFollowers()
+	r.watchFollowers()
 }

@@ -13,7 +13,8 @@ func TestOnlyWhatIsReadForAFollowerSpendsTheAllowance(t *testing.T) {
 	}
 	g.env.Log.Write(host.batch, nil)
 	g.log.entries.Release(first + 99) // as after a restart, even the unapplied ones are only in the files
-	g.leader, g.log.applied.Index = &leader{}, first+49
+	leadWith(g, nil)
+	g.log.applied.Index = first + 49
 
 	for _, step := range []struct {
 		what         string
@@ -25,7 +26,7 @@ func TestOnlyWhatIsReadForAFollowerSpendsTheAllowance(t *testing.T) {
 		{"while already waiting", first + 10, 0, 1},
 		{"to be applied", first + 50, 50, 1},
 	} {
-		if entries := g.readFor(&follower{flow: flow{next: step.from}}, nil, first+100); len(entries) != step.read || host.awaits != step.awaits {
+		if entries := g.replicator.readFor(&follower{flow: flow{next: step.from}}, nil, first+100); len(entries) != step.read || host.awaits != step.awaits {
 			t.Errorf("%s: read %d entries, and has waited %d times", step.what, len(entries), host.awaits)
 		}
 	}

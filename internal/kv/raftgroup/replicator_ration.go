@@ -44,15 +44,15 @@ func (r *rationing) endSpell(now time.Duration) {
 }
 
 // Ration returns how many bytes a second a leader's callers should write, or 0 if there is no limit.
-func (g *Group) Ration() (least int64) {
-	if g.leader == nil {
+func (r *Replicator) Ration() (least int64) {
+	if !r.leads() {
 		return 0
 	}
-	for _, f := range g.leader.followers {
+	for _, f := range r.followers {
 		if f.ration == 0 || least != 0 && least < f.ration {
 			continue
 		}
-		if _, held := g.heldAfter(f); held && (f.offered || g.clock.Now() < f.holdUntil+writesWait) { // not for one that has stalled
+		if _, held := r.heldAfter(f); held && (f.offered || r.clock.Now() < f.holdUntil+writesWait) { // not for one that has stalled
 			least = f.ration
 		}
 	}

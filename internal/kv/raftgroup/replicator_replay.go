@@ -11,22 +11,22 @@ const replayBytes = 2 << 10
 
 // readFor appends to dst the entries of one append to a follower, or none if they must wait.
 // Each follower has a fetch of its own, or one that is far behind would keep the others from theirs.
-func (g *Group) readFor(f *follower, dst [][]byte, hi uint64) [][]byte {
+func (r *Replicator) readFor(f *follower, dst [][]byte, hi uint64) [][]byte {
 	lo := f.next
-	if lo > g.log.applied.Index || g.log.entries.Cached(lo) {
-		return g.log.read(dst, lo, hi, maxAppendBytes)
+	if lo > r.log.applied.Index || r.log.entries.Cached(lo) {
+		return r.log.read(dst, lo, hi, maxAppendBytes)
 	}
-	allowance := g.host.ReplayAllowance()
+	allowance := r.host.ReplayAllowance()
 	switch {
 	case f.fetching:
 		return nil
 	case *allowance <= 0:
-		g.awaitReplay()
+		r.awaitReplay()
 		return nil
 	case f.fetched == lo: // it is not asked about again, so that the follower gets on
-		f.fetched, dst = 0, g.log.read(dst, lo, lo+1, 0)
+		f.fetched, dst = 0, r.log.read(dst, lo, lo+1, 0)
 	default:
-		dst = g.readCached(f, dst, lo, min(hi, lo+uint64(*allowance)))
+		dst = r.readCached(f, dst, lo, min(hi, lo+uint64(*allowance)))
 	}
 	for _, e := range dst {
 		*allowance -= 1 + len(e)/replayBytes
@@ -35,39 +35,42 @@ func (g *Group) readFor(f *follower, dst [][]byte, hi uint64) [][]byte {
 }
 
 // readCached reads what needs no disk. If that is nothing, it starts a fetch.
-func (g *Group) readCached(f *follower, dst [][]byte, lo, hi uint64) [][]byte {
-	entries, fetch, err := g.log.entries.TryEntries(dst, lo, hi, maxAppendBytes)
+func (r *Replicator) readCached(f *follower, dst [][]byte, lo, hi uint64) [][]byte {
+	entries, fetch, err := r.log.entries.TryEntries(dst, lo, hi, maxAppendBytes)
 	if err != nil {
-		g.host.Fail(err)
+		r.host.Fail(err)
 	}
 	if fetch != nil {
+		term := r.term
 		f.fetching = true
-		g.host.Fetch(func() error { fetch(); return nil }, func() {
-			if f.fetching, f.fetched = false, lo; g.Leads() {
-				g.awaitReplay()
+		r.host.Fetch(func() error { fetch(); return nil }, func() {
+			if r.term == term { // or f's memory may be another follower's
+				f.fetching, f.fetched = false, lo
+			}
+			if r.leads() {
+				r.awaitReplay()
 			}
 		})
 	}
 	return entries
 }
 
-func (g *Group) awaitReplay() {
-	if l := g.leader; !l.awaitsReplay {
-		l.awaitsReplay = true
-		g.host.AwaitReplay(g)
+func (r *Replicator) awaitReplay() {
+	if !r.awaitsReplay {
+		r.awaitsReplay = true
+		r.host.AwaitReplay(r)
 	}
 }
 
 // ResumeReplay sends more to the followers that are behind. The host calls it after AwaitReplay.
-func (g *Group) ResumeReplay() {
-	if !g.Leads() {
+func (r *Replicator) ResumeReplay() {
+	if !r.leads() {
 		return
 	}
-	l := g.leader
-	l.awaitsReplay = false
-	for _, f := range l.followers {
-		if f.match < g.log.applied.Index && !g.leavesBehind(f) {
-			g.replicate(f)
+	r.awaitsReplay = false
+	for _, f := range r.followers {
+		if f.match < r.log.applied.Index && !r.leavesBehind(f) {
+			r.replicate(f)
 		}
 	}
 }
