@@ -32,8 +32,6 @@ type Group interface {
 	Serving() bool
 	Applied() rangestate.Position
 	HasLoggedChanges() bool
-	StepDownIfStuck()
-	StepDownWithout(store uint64) bool
 	ProposeChange(*wire.Change) (index uint64, ok bool)
 }
 
@@ -49,6 +47,12 @@ type Replicator interface {
 	HurryNotices()
 	TransferLeadership(replica uint64)
 	CancelTransfer()
+}
+
+// Elector is that part of the group.
+type Elector interface {
+	StepDownIfStuck()
+	StepDownWithout(store uint64) bool
 }
 
 // Tally is that part of the group.
@@ -147,6 +151,7 @@ type Config struct {
 	Clock      *storeenv.Alarm
 	Group      Group
 	Replicator Replicator
+	Elector    Elector
 	Tally      Tally
 	Range      Range
 	Meter      *Meter
@@ -162,6 +167,7 @@ type Controller struct {
 	clock      *storeenv.Alarm
 	group      Group
 	replicator Replicator
+	elector    Elector
 	tally      Tally
 	replica    Range
 	meter      *Meter
@@ -198,7 +204,8 @@ type Controller struct {
 func New(c Config) *Controller {
 	now := c.Clock.Now()
 	return &Controller{
-		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, group: c.Group, replicator: c.Replicator, tally: c.Tally, replica: c.Range, meter: c.Meter,
+		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, replica: c.Range, meter: c.Meter,
+		group: c.Group, replicator: c.Replicator, elector: c.Elector, tally: c.Tally,
 		since: now, sources: map[uint64]*wire.Digest{}, moves: moves{settledAt: now + reconcileInterval/2},
 	}
 }

@@ -77,10 +77,10 @@ func (ctl *Controller) reconcile() (idle bool) {
 	ctl.replica.CollectIfObsolete()
 	ctl.checkTransfer()
 	if !ctl.group.Serving() {
-		ctl.group.StepDownIfStuck()
+		ctl.elector.StepDownIfStuck()
 		return false
 	}
-	if ctl.objection() != 0 && ctl.group.StepDownWithout(ctl.objection()) { // or it would serve reads, and log no verdict
+	if ctl.objection() != 0 && ctl.elector.StepDownWithout(ctl.objection()) { // or it would serve reads, and log no verdict
 		return false
 	}
 	if !ctl.replicator.HasQuorum() || ctl.failIfRolledBack() {

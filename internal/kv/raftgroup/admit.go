@@ -55,8 +55,7 @@ func (g *Group) stuckAt() uint64 {
 // RightFroze is called when this store's right range has frozen. A follower that was stuck on
 // the Commit lets its leader know.
 func (g *Group) RightFroze() {
-	if g.run != nil && g.stuck != nil {
-		g.pokedAt = 0
-		g.ProbeLeader() // the heartbeat's answer will say so
+	if g.Running() && g.stuck != nil {
+		g.elector.probeAtOnce() // the heartbeat's answer will say so
 	}
 }

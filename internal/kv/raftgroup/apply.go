@@ -16,7 +16,7 @@ func (g *Group) Applied() rangestate.Position { return g.log.applied }
 
 // CanApply reports whether any entries wait that are committed, and durable in this log.
 func (g *Group) CanApply() bool {
-	return g.run != nil && g.config.paused == nil && g.log.applied.Index < g.log.applicable()
+	return g.Running() && g.config.paused == nil && g.log.applied.Index < g.log.applicable()
 }
 
 // Next returns the next entry to apply, unless there is none, the replica has had its turn,
@@ -37,7 +37,7 @@ func (g *Group) Take(e Entry) {
 
 // FinishApplying ends the replica's turn, and reports whether it took any entries.
 func (g *Group) FinishApplying() bool {
-	if g.run == nil || !g.log.endTurn() {
+	if !g.Running() || !g.log.endTurn() {
 		return false
 	}
 	if g.CanApply() {
@@ -50,9 +50,9 @@ func (g *Group) FinishApplying() bool {
 // of them was a change.
 func (g *Group) Settle(changed bool) {
 	if changed && g.Leads() && !g.config.votes() {
-		g.stepDown()
+		g.elector.stepDown()
 	}
-	if g.takeOver(); changed {
+	if g.elector.takeOver(); changed {
 		g.recount()
 	}
 }
@@ -79,7 +79,7 @@ func (g *Group) Removed() bool {
 func (g *Group) Truncate() {
 	if g.Leads() {
 		g.replicator.truncate()
-	} else if g.run != nil && g.log.truncatable() {
+	} else if g.Running() && g.log.truncatable() {
 		g.log.truncate(math.MaxUint64, g.config.state)
 	}
 }
@@ -97,7 +97,7 @@ func (g *Group) Paused() bool { return g.config.paused != nil }
 
 // PassOver is a paused replica's turn to apply. It reports whether it has got any further.
 func (g *Group) PassOver() bool {
-	if g.run == nil {
+	if !g.Running() {
 		return false
 	}
 	from, through, changed := g.config.beginPass(), g.log.applicable(), false

@@ -47,7 +47,7 @@ func TestPausedReplicaIsElectedOnlyByTheLatestVoters(t *testing.T) {
 	if !g.config.mayCampaign() {
 		t.Fatal("it may not campaign")
 	}
-	g.seekVotes()
+	g.elector.seekVotes()
 	host.sync(math.MaxInt)
 	if hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 3, Term: 6}); g.Leads() {
 		t.Fatal("a voter that was replaced has elected it")

@@ -14,8 +14,8 @@ func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
 	if m.Term == g.log.meta.Term && g.Leads() || g.tally.tooSickToLead(from.Store) || g.applyBacklogged(m) || !g.makeRoom(m) {
 		return
 	}
-	if m.Term > g.log.meta.Term || g.lead != m.From {
-		g.follow(m.Term, m.From)
+	if m.Term > g.log.meta.Term || g.elector.lead != m.From {
+		g.elector.follow(m.Term, m.From)
 	}
 	if m.Kind != wire.Message_APPEND {
 		g.takeHeartbeat(from, m)
@@ -26,7 +26,7 @@ func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
 		g.admit(m)
 		g.takeAppend(from, m)
 	}
-	g.heardAt, g.probedAt = g.clock.Now(), 0
+	g.elector.heard()
 	if g.log.raiseKept(m.Kept) {
 		g.Truncate()
 	}
@@ -34,7 +34,7 @@ func (g *Group) stepFromLeader(from Sender, m *wire.Message) {
 
 // takeNotice listens only to the leader that the replica follows.
 func (g *Group) takeNotice(from Sender, m *wire.Message) {
-	if m.Term == g.log.meta.Term && m.From == g.lead {
+	if m.Term == g.log.meta.Term && m.From == g.elector.lead {
 		g.stepFromLeader(from, m)
 	}
 }
@@ -94,11 +94,11 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 // because it is in the way of a snapshot that another range cannot do without.
 func (g *Group) AskToBePressed() {
 	if g.HasLeader() && !g.Leads() {
-		g.config.send(&wire.Message{Kind: wire.Message_POKE, To: g.lead, Pressing: true})
+		g.config.send(&wire.Message{Kind: wire.Message_POKE, To: g.elector.lead, Pressing: true})
 	}
 }
 
 // AskToAdvance asks the leader to raise the closed timestamp.
 func (g *Group) AskToAdvance(to int64) {
-	g.config.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.lead, Timestamp: to})
+	g.config.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.elector.lead, Timestamp: to})
 }

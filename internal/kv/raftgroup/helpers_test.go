@@ -111,7 +111,7 @@ func runningGroup(t *testing.T) (*Group, *idle) {
 
 // leadWith makes the replica a leader, with no election and no entry.
 func leadWith(g *Group, followers []*follower) {
-	g.lead = g.id
+	g.elector.lead = g.id
 	g.replicator.begin()
 	g.replicator.followers = followers
 }

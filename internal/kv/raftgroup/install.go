@@ -18,21 +18,21 @@ func (g *Group) WantsSnapshot(h *wire.SnapshotHeader) error {
 		return errors.New("it is for another replica")
 	case g.haltedBy != "":
 		return errors.New("the replica has halted")
-	case g.run == nil:
+	case !g.Running():
 		return fmt.Errorf("the replica is %s, and not running", g.phase)
 	case h.Term < g.log.meta.Term || h.Term == g.log.meta.Term && g.Leads():
 		return errors.New("its sender no longer leads")
 	case !g.env.TakesData(h.Pressing):
 		return errors.New("the disk is full")
 	case g.log.holds(at):
-		g.LearnCommitted(at)
+		g.elector.LearnCommitted(at)
 		return errors.New("the log already reaches that far")
 	}
 	g.noteLag()
 	for _, split := range h.RangeState.Splits {
 		if split.At.GetIndex() > g.log.applied.Index && g.log.holds(split.At) {
 			// This store may be one of the few that can give the right half its state (R12).
-			g.LearnCommitted(split.At)
+			g.elector.LearnCommitted(split.At)
 			return errors.New("a split in the log must be applied first")
 		}
 	}
@@ -65,16 +65,9 @@ func (g *Group) Resume(campaignDelay time.Duration) {
 	g.start(campaignDelay)
 }
 
-// FindLeader asks the other members for a heartbeat, unless the replica has a leader.
-func (g *Group) FindLeader() {
-	if g.run != nil && g.lead == 0 {
-		g.pokeMembers()
-	}
-}
-
 // AcknowledgeSnapshot tells the sender of an installed snapshot how far the log now reaches.
 func (g *Group) AcknowledgeSnapshot(h *wire.SnapshotHeader) {
-	if store := g.config.memberStore(h.From); store != 0 && g.run != nil && g.log.meta.Term == h.Term {
+	if store := g.config.memberStore(h.From); store != 0 && g.Running() && g.log.meta.Term == h.Term {
 		g.answer(Sender{Store: store, Boot: h.FromBoot}, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: h.From, Term: h.Term, Index: h.Progress.Index})
 	}
 }

@@ -5,12 +5,12 @@ const maxLate = 32
 
 // MayApplyLate reports whether there are entries to apply, and nothing in Raft waits for that.
 func (g *Group) MayApplyLate() bool {
-	return g.CanApply() && !g.Leads() && g.lead != 0 && g.askedToLead == 0 && len(g.log.changes) == 0 && g.log.meta.Commit-g.log.applied.Index < maxLate
+	return g.CanApply() && !g.Leads() && g.elector.lead != 0 && g.elector.askedToLead == 0 && len(g.log.changes) == 0 && g.log.meta.Commit-g.log.applied.Index < maxLate
 }
 
 // HasBacklog reports whether a follower has many entries to apply, and has not been asked to lead.
 func (g *Group) HasBacklog() bool {
-	return g.CanApply() && !g.Leads() && g.askedToLead == 0 && g.log.applicable()-g.log.applied.Index >= maxLate/4
+	return g.CanApply() && !g.Leads() && g.elector.askedToLead == 0 && g.log.applicable()-g.log.applied.Index >= maxLate/4
 }
 
 // NextEntries returns the next few to apply, if they are in memory, only to be prefetched for.

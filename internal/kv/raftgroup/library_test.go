@@ -96,7 +96,7 @@ func (w *twins) stepLibrary(m *wire.Message) {
 func (w *twins) step(m *wire.Message) {
 	w.stepLibrary(m)
 	if m.ToIncarnation = 1; m.Kind == wire.Message_PRE_VOTE {
-		w.g.answerPreVote(Sender{}, m) // when it is answered is a matter of timing, which the library does not share
+		w.g.elector.answerPreVote(Sender{}, m) // when it is answered is a matter of timing, which the library does not share
 	} else {
 		w.g.Step(Sender{Store: m.From, Incarnation: 1}, m)
 	}
@@ -239,7 +239,7 @@ func TestLeaderAgreesWithTheLibrary(t *testing.T) {
 		}
 		h := newHistory(random)
 		w := newTwins(t, random, members, h.logs[2], h.term(2))
-		w.g.seekVotes()
+		w.g.elector.seekVotes()
 		_ = w.library.Campaign()
 		for step := range 60 {
 			m := &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 1 + w.Uint64N(uint64(len(members))), Term: h.term(3)}

@@ -31,7 +31,7 @@ func (s sharing) Link(store, rangeID uint64) *Link { return s.other.Link(store, 
 func (s sharing) Logged(a Appended)                { s.other.Logged(a) }
 
 func elect(g *Group, host *idle, n uint64) {
-	g.seekVotes()
+	g.elector.seekVotes()
 	host.sync(math.MaxInt)
 	for from := uint64(2); from <= n; from++ {
 		hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: from, Term: g.log.meta.Term})

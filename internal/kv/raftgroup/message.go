@@ -18,7 +18,7 @@ type Sender struct{ Store, Incarnation, Boot uint64 }
 // Step takes a message from another of the range's replicas.
 func (g *Group) Step(from Sender, m *wire.Message) {
 	switch {
-	case g.run == nil:
+	case !g.Running():
 		if len(g.early) < maxEarly {
 			g.early = append(g.early, received{m.CloneVT(), from}) // one from a frame does not last
 		}
@@ -26,8 +26,8 @@ func (g *Group) Step(from Sender, m *wire.Message) {
 	case m.Kind != wire.Message_POKE && m.Kind != wire.Message_ADVANCE:
 		g.stepRaft(from, m)
 	case !g.Leads():
-		if g.hearCommitted(m); m.From == g.lead && m.Kind == wire.Message_POKE {
-			g.forgetLeader() // it no longer thinks that it leads
+		if g.elector.hearCommitted(m); m.From == g.elector.lead && m.Kind == wire.Message_POKE {
+			g.elector.forgetLeader() // it no longer thinks that it leads
 		}
 	case m.Kind == wire.Message_POKE:
 		g.replicator.takePoke(m)
@@ -51,38 +51,30 @@ func (g *Group) stepRaft(from Sender, m *wire.Message) {
 	case wire.Message_NOTICE:
 		g.takeNotice(from, m)
 	case wire.Message_APPEND_RESPONSE, wire.Message_HEARTBEAT_RESPONSE:
-		if g.enterTermOf(m) && g.Leads() {
+		if g.elector.enterTermOf(m) && g.Leads() {
 			g.replicator.stepFromFollower(from, m)
 			g.replicator.watchFollowers()
 		}
 	case wire.Message_PRE_VOTE:
-		g.hearCommitted(m)
-		g.stepPreVoteRequest(from, m)
+		g.elector.hearCommitted(m)
+		g.elector.stepPreVoteRequest(from, m)
 	case wire.Message_VOTE:
-		if g.hearCommitted(m); g.enterTermOf(m) {
-			g.answerVote(from, m)
+		if g.elector.hearCommitted(m); g.elector.enterTermOf(m) {
+			g.elector.answerVote(from, m)
 		}
 	case wire.Message_PRE_VOTE_RESPONSE, wire.Message_VOTE_RESPONSE:
-		g.hearCommitted(m)
-		if preVoted := m.Kind == wire.Message_PRE_VOTE_RESPONSE && !m.Reject; preVoted || g.enterTermOf(m) {
-			g.stepVoteResponse(from, m)
+		g.elector.hearCommitted(m)
+		if preVoted := m.Kind == wire.Message_PRE_VOTE_RESPONSE && !m.Reject; preVoted || g.elector.enterTermOf(m) {
+			g.elector.stepVoteResponse(from, m)
 		}
 	case wire.Message_TIMEOUT_NOW:
-		if g.enterTermOf(m) {
-			if g.askedToLead = m.Term; g.CanApply() {
+		if g.elector.enterTermOf(m) {
+			if g.elector.askToTakeOver(); g.CanApply() {
 				g.owner.Schedule() // it may have put that off
 			}
-			g.takeOver()
+			g.elector.takeOver()
 		}
 	}
-}
-
-// enterTermOf moves on to a message's term, if it is later. It reports false if it is earlier.
-func (g *Group) enterTermOf(m *wire.Message) bool {
-	if m.Term > g.log.meta.Term {
-		g.follow(m.Term, 0)
-	}
-	return m.Term == g.log.meta.Term
 }
 
 // TakeSurveyAnswer takes a store's answer to the Tally's question.
@@ -97,8 +89,7 @@ func (g *Group) surveyPassed() {
 	if g.Leads() {
 		g.replicator.countQuorum()
 	} else {
-		g.campaigns, g.campaignAt = 0, g.clock.Now()+g.stagger()
-		g.clock.WakeAt(g.campaignAt)
+		g.clock.WakeAt(g.elector.campaignAfresh())
 	}
 	g.recount()
 }
@@ -106,7 +97,7 @@ func (g *Group) surveyPassed() {
 // recount is called after anything that may have made a quorum of the words in hand.
 func (g *Group) recount() {
 	if !g.Leads() {
-		g.countBallot()
+		g.elector.countBallot()
 	} else {
 		g.replicator.countAcks()
 	}

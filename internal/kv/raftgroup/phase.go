@@ -50,27 +50,11 @@ func (g *Group) become(next phase) {
 // haltedCheck is how often a halted replica looks whether its range has moved on without it.
 const haltedCheck = 5 * time.Second
 
-// A run is all that Raft keeps only in memory. A snapshot ends it and starts another.
-type run struct {
-	pulse
-	election
-	// unsyncedSteps counts the steps of elections that wait for the log.
-	unsyncedSteps int
-	ballots       ballots
-}
-
-// pulse is the part of a run that every entry uses.
-type pulse struct {
-	// lead is the leader's replica ID, or 0.
-	lead  uint64
-	stuck *stuckCommit
-}
-
-// Running reports whether Raft runs.
-func (g *Group) Running() bool { return g.run != nil }
+// Running reports whether Raft runs. A run is all that the parts keep only in memory: a snapshot ends it, and starts another.
+func (g *Group) Running() bool { return g.phase == running || g.phase == halting }
 
 // Start sets a group that was created or loaded going, once its log is durable.
-func (g *Group) Start() { g.host.AfterLog(func() { g.start(g.stagger()) }) }
+func (g *Group) Start() { g.host.AfterLog(func() { g.start(g.elector.stagger()) }) }
 
 // start begins a run. A campaign follows after the delay, if no leader has spoken.
 func (g *Group) start(campaignDelay time.Duration) {
@@ -81,10 +65,8 @@ func (g *Group) start(campaignDelay time.Duration) {
 		return
 	}
 	g.become(running)
-	g.room = run{}
-	g.run = &g.room
 	g.log.begin()
-	g.campaignAt = g.clock.Now() + campaignDelay
+	g.elector.begin(campaignDelay)
 	g.owner.Publish()
 	early := g.early
 	g.early = nil
@@ -97,14 +79,15 @@ func (g *Group) start(campaignDelay time.Duration) {
 
 // stop ends the run. Whatever it has promised is in the log batch already.
 func (g *Group) stop() {
-	if g.run == nil {
+	if !g.Running() {
 		return
 	}
 	g.log.end()
 	g.config.end()
 	g.tally.end()
 	g.replicator.end()
-	if g.run = nil; g.phase == halting {
+	g.elector.end()
+	if g.stuck = nil; g.phase == halting {
 		g.become(halted)
 	} else {
 		g.become(stopped)
@@ -150,21 +133,32 @@ func (g *Group) Destroy() {
 	g.early = nil
 }
 
+// roleChanged publishes before any message is sent, so a deposed leader serves no read once it has voted.
+func (g *Group) roleChanged() {
+	g.stuck = nil
+	if g.replicator.end(); g.Leads() {
+		g.beginLeading()
+	}
+	g.owner.Publish()
+	g.clock.WakeIn(0)
+	g.owner.RoleChanged()
+}
+
 // Tick does whatever is due, and reports whether it did so as the leader.
 func (g *Group) Tick() (leading bool) {
-	if g.run != nil && g.tally.tickSurvey(&g.ballots) {
+	if g.Running() && g.tally.tickSurvey(&g.elector.ballots) {
 		g.surveyPassed()
 	}
 	switch {
 	case g.haltedBy != "":
 		g.owner.CollectIfObsolete()
 		g.clock.WakeIn(haltedCheck)
-	case g.run == nil:
+	case !g.Running():
 	case g.Leads():
 		g.replicator.tick()
 		return true
 	default:
-		g.tickElection()
+		g.elector.tick()
 	}
 	return false
 }
@@ -172,18 +166,12 @@ func (g *Group) Tick() (leading bool) {
 // PeerChanged takes a change in a store's health, and reports whether it calls for a Tick.
 func (g *Group) PeerChanged(c peers.Change) bool {
 	switch member := g.config.desc().OnStore(c.Store) != nil; {
-	case g.run == nil, g.Leads() && !member:
+	case !g.Running(), g.Leads() && !member:
 		return false
 	case g.Leads():
 		g.replicator.followerChanged(c)
-	case g.lead == 0:
-		if c.Health != peers.Silent && member {
-			g.campaigns, g.campaignAt = 0, g.clock.Now()+g.stagger()
-		}
-	case g.config.storeOf(g.lead) != c.Store:
-		return false
-	case c.Restarted:
-		g.forgetLeader()
+		return true
+	default:
+		return g.elector.peerChanged(c, member)
 	}
-	return true
 }

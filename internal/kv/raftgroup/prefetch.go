@@ -11,9 +11,9 @@ func (g *Group) Prefetch(depth int) {
 	case g == nil: // or the compiler would find that out by a load, and wait for it
 	case depth == 0:
 		prefetch.Value(&g.steady)
-		prefetch.Value(&g.room.pulse)
-		prefetch.Value(&g.room.heardAt)
-	case g.run == nil:
+		prefetch.Value(&g.elector.wiring)
+		prefetch.Value(&g.elector.askedToLead)
+	case !g.Running():
 	case depth == 1:
 		prefetch.Value(g.log.entries)
 		prefetch.Value(g.config.members)

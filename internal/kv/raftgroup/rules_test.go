@@ -54,8 +54,8 @@ func TestNoCampaignWithAChangeOfMembersUnapplied(t *testing.T) {
 	if !g.config.mayCampaign() {
 		t.Error("it may not campaign, though the change is only logged")
 	}
-	g.seekPreVotes()
-	if g.LearnCommitted(g.log.lastEntry()); g.config.mayCampaign() || g.ballots.preVotes.term != 0 {
+	g.elector.seekPreVotes()
+	if g.elector.LearnCommitted(g.log.lastEntry()); g.config.mayCampaign() || g.elector.ballots.preVotes.term != 0 {
 		t.Error("it campaigns by the old members")
 	}
 	host.sync(math.MaxInt)
@@ -66,7 +66,7 @@ func TestNoCampaignWithAChangeOfMembersUnapplied(t *testing.T) {
 
 func TestOneChangeOfMembersAtATime(t *testing.T) {
 	g, host := ofThree(t)
-	g.seekVotes()
+	g.elector.seekVotes()
 	host.sync(math.MaxInt)
 	hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
 	for _, when := range []string{"before an entry of its term", "while another is unapplied"} {
@@ -112,7 +112,7 @@ func TestTransferWaitsUntilTheCommittedIsApplied(t *testing.T) {
 			t.Errorf("it campaigns with %s unapplied", name)
 		}
 		applyAll(g)
-		if g.Settle(false); g.ballots.votes.term != 6 {
+		if g.Settle(false); g.elector.ballots.votes.term != 6 {
 			t.Errorf("it forgot the request while it applied %s", name)
 		}
 	}
@@ -122,9 +122,9 @@ func TestTransferWaitsUntilTheCommittedIsApplied(t *testing.T) {
 func TestLeapOfTheClockDoesNotEndASoleVotersWait(t *testing.T) {
 	g, host := runningGroup(t)
 	g.env.Incarnation, g.env.Peers, g.env.Directory = 2, peers.NewTable(1, 2, 2, host), directory.New()
-	for round := 0; !g.tally.quorumReachable(&g.ballots); round++ {
+	for round := 0; !g.tally.quorumReachable(&g.elector.ballots); round++ {
 		host.leapt += time.Hour
-		if g.tally.tickSurvey(&g.ballots); g.tally.survey.passed && round < aloneRounds || round > aloneRounds {
+		if g.tally.tickSurvey(&g.elector.ballots); g.tally.survey.passed && round < aloneRounds || round > aloneRounds {
 			t.Fatalf("after %d rounds the survey is %+v", round, g.tally.survey)
 		}
 	}
@@ -135,15 +135,15 @@ func TestStuckLeaderWithNoQuorumStandsDown(t *testing.T) {
 	for _, quorum := range []bool{false, true} {
 		g, host := ofThree(t)
 		g.env.Directory = directory.New()
-		g.seekVotes()
+		g.elector.seekVotes()
 		host.sync(math.MaxInt)
 		hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
 		g.replicator.quorum = quorum
-		if g.StepDownIfStuck(); !g.Leads() {
+		if g.elector.StepDownIfStuck(); !g.Leads() {
 			t.Fatal("it stood down before a commit was overdue")
 		}
 		host.leapt += commitOverdue
-		if g.StepDownIfStuck(); g.Leads() != quorum {
+		if g.elector.StepDownIfStuck(); g.Leads() != quorum {
 			t.Errorf("it has a quorum: %v, and leads: %v", quorum, g.Leads())
 		}
 	}
@@ -151,7 +151,7 @@ func TestStuckLeaderWithNoQuorumStandsDown(t *testing.T) {
 
 func TestNoEntryIsTooLargeToSend(t *testing.T) {
 	g, host := ofThree(t)
-	g.seekVotes()
+	g.elector.seekVotes()
 	host.sync(math.MaxInt)
 	hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
 	if _, ok := g.propose(make([]byte, maxUnapplied+1)); ok {
@@ -165,7 +165,7 @@ func TestLeaderGivesWayAtAnOldEntryThatIsTooLargeToSend(t *testing.T) {
 	g, host := ofThree(t)
 	before := g.log.lastIndex()
 	g.appendToLog(before+1, 5, wire.EncodeChecked(writesTag, &wire.Writes{Writes: []*seampb.Write{{Key: make([]byte, maxSendable)}}}))
-	g.seekVotes()
+	g.elector.seekVotes()
 	host.sync(math.MaxInt)
 	hear(g, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6})
 	hear(g, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, From: 2, Term: 6, Index: before})

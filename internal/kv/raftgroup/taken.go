@@ -49,7 +49,7 @@ func (l *Link) takeNotices(lo, hi uint64, kept bool) {
 		if notice.From, notice.Term, notice.Commit, notice.ToIncarnation = t.replica, t.term, t.last, g.env.Incarnation; kept {
 			notice.Kept = t.last
 		}
-		if g.run != nil {
+		if g.Running() {
 			g.takeNotice(l.Peer, &notice)
 		}
 		t.noticed = t.last <= g.log.meta.Commit

@@ -37,7 +37,7 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 // A vote is for the log that the candidate had when it asked, which a restored disk may lack (R19).
 func TestVoteCountsOnlyForTheIncarnationThatAsked(t *testing.T) {
 	g, host := ofThree(t)
-	g.seekVotes()
+	g.elector.seekVotes()
 	host.sync(math.MaxInt)
 	voteFor := func(incarnation uint64) {
 		g.Step(Sender{Store: 2, Incarnation: 1}, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: 2, Term: 6, ToIncarnation: incarnation})
@@ -69,7 +69,7 @@ func TestCandidateWeighsWhatItsVotersHaveHeardOfOldDisks(t *testing.T) {
 	for _, syncs := range []uint64{1, 2} {
 		g, host := ofThree(t)
 		g.env.Disks, g.env.Incarnation = heardOf{}, 2
-		g.seekVotes()
+		g.elector.seekVotes()
 		host.sync(math.MaxInt)
 		vote := func(from Sender, reach ...*wire.Reach) {
 			g.Step(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, From: from.Store, Term: 6, Commit: 1, ToIncarnation: 2, Reach: reach})

@@ -54,7 +54,7 @@ func (r *Replica) finishInstall(campaignDelay time.Duration) {
 		r.raft.Resume(campaignDelay)
 		r.reportFrozen(r.env.Store)
 		if campaignDelay > 0 {
-			r.raft.FindLeader()
+			r.raft.Elector().FindLeader()
 		}
 	})
 }

@@ -98,7 +98,7 @@ func (o forRaft) Elected() {
 	r := o.r
 	r.leading = controller.New(controller.Config{
 		Env: &r.env.Env, Pacing: r.env.Pacing, Host: r.host, Clock: &r.clock, Range: forController{r}, Meter: &r.meter,
-		Group: &r.raft, Replicator: r.raft.Replicator(), Tally: r.raft.Tally(),
+		Group: &r.raft, Replicator: r.raft.Replicator(), Elector: r.raft.Elector(), Tally: r.raft.Tally(),
 	})
 	r.requests.Elected(r.leading)
 }
@@ -114,7 +114,7 @@ func (o forRaft) RightFrozen(a *wire.Attempt) bool { return o.r.frozenRight(a) !
 
 func (o forRaft) FreezeCommitted(f *wire.Freeze) {
 	if right := o.r.host.Local(f.Attempt.GetRight()); right != nil {
-		right.host.Post(func() { right.raft.LearnCommitted(f.At) })
+		right.host.Post(func() { right.raft.Elector().LearnCommitted(f.At) })
 	}
 }
 

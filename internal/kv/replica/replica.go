@@ -129,7 +129,7 @@ func (r *Replica) Wake() {
 	case r.raft.Leads():
 		r.leading.ReconcileIn(0)
 	case r.raft.Running():
-		r.raft.ProbeLeader()
+		r.raft.Elector().ProbeLeader()
 	}
 }
 

@@ -24,7 +24,6 @@ import (
 // Group is the replica's Raft group, as package raftgroup describes it.
 type Group interface {
 	AskToAdvance(to int64)
-	ProbeLeader()
 	ProposeChange(c *wire.Change) (index uint64, ok bool)
 	ProposeWrites(writes *wire.Writes) (index uint64, ok bool)
 
@@ -32,8 +31,6 @@ type Group interface {
 
 	Applied() rangestate.Position
 	Committed() uint64
-	CutOff() bool
-	GivingWay() bool
 	Halted() string
 	HasLeader() bool
 	CanApply() bool
@@ -50,6 +47,7 @@ type Group interface {
 	Log() *raftgroup.Log
 	Tally() *raftgroup.Tally
 	Replicator() *raftgroup.Replicator
+	Elector() *raftgroup.Elector
 }
 
 // Host is the replica's worker, as package replica describes it.

@@ -145,7 +145,7 @@ func (q *Queue) redirect(c Call) {
 		return
 	}
 	// The caller may be here because the leader's store has no such leader.
-	q.raft.ProbeLeader()
+	q.raft.Elector().ProbeLeader()
 	q.refuse(c, seampb.Error_REDIRECT, "this replica does not lead")
 }
 
@@ -164,9 +164,9 @@ func (q *Queue) park(c Call, why string) {
 	c.rides = false
 	if read := c.Request.Read; read != nil && read.Mode != seampb.Read_CURRENT && !q.raft.Serving() {
 		limit = followerTimeout
-	} else if q.raft.CutOff() {
+	} else if q.raft.Elector().CutOff() {
 		limit = cutOffTimeout
-	} else if c.arrived != 0 && q.machine.Data.Closed < q.oldestCurrent(c.Request.Read, c.arrived) && !q.raft.GivingWay() && q.gate.State() == lifecycle.Live {
+	} else if c.arrived != 0 && q.machine.Data.Closed < q.oldestCurrent(c.Request.Read, c.arrived) && !q.raft.Elector().GivingWay() && q.gate.State() == lifecycle.Live {
 		limit = q.entryTimeout() // it waits for an entry, as a write does, and a retry would need another
 	}
 	switch {
@@ -224,7 +224,7 @@ func (q *Queue) Expire() {
 	if len(q.proposed) == 0 {
 		return
 	}
-	givingWay, timeout := q.raft.GivingWay(), q.entryTimeout()
+	givingWay, timeout := q.raft.Elector().GivingWay(), q.entryTimeout()
 	q.proposed = slices.DeleteFunc(q.proposed, func(p *Proposal) bool {
 		deadline := max(p.at, q.appliedAt) + timeout
 		if givingWay {

@@ -20,35 +20,35 @@ type patience struct {
 }
 
 // holdCampaign follows a step of an election: asking for votes, or granting a vote or a pre-vote.
-func (g *Group) holdCampaign() {
-	since := g.clock.Now()
-	g.unsyncedSteps++
-	g.log.afterSync(func() {
-		if g.unsyncedSteps--; g.lead == 0 {
-			g.noteStep(since)
-			g.clock.WakeAt(max(g.campaignAt, g.heldUntil))
+func (e *Elector) holdCampaign() {
+	since := e.clock.Now()
+	e.unsyncedSteps++
+	e.log.afterSync(func() {
+		if e.unsyncedSteps--; e.lead == 0 {
+			e.noteStep(since)
+			e.clock.WakeAt(max(e.campaignAt, e.heldUntil))
 		}
 	})
 }
 
 // noteStep believes a slow step only as far as the one before it, or another member's disk, bears it out.
 // A disk that hung once is not slow.
-func (g *Group) noteStep(since time.Duration) {
-	now := g.clock.Now()
-	if since >= g.stepEnded {
-		g.stepEnded, g.stepsTook = now, [2]time.Duration{g.stepsTook[1], now - since}
+func (e *Elector) noteStep(since time.Duration) {
+	now := e.clock.Now()
+	if since >= e.stepEnded {
+		e.stepEnded, e.stepsTook = now, [2]time.Duration{e.stepsTook[1], now - since}
 	}
-	borneOut := g.stepsTook[0]
-	for _, m := range g.config.members.Members {
-		if m.Store != g.env.Store {
-			borneOut = max(borneOut, g.env.Peers.Disk(m.Store).Sync())
+	borneOut := e.stepsTook[0]
+	for _, m := range e.config.members.Members {
+		if m.Store != e.env.Store {
+			borneOut = max(borneOut, e.env.Peers.Disk(m.Store).Sync())
 		}
 	}
-	if wait := min(syncsPerElection*min(borneOut, g.stepsTook[1]), longestPatience); wait > campaignStagger {
-		g.heldUntil = max(g.heldUntil, now+g.clock.Jitter(wait))
+	if wait := min(syncsPerElection*min(borneOut, e.stepsTook[1]), longestPatience); wait > campaignStagger {
+		e.heldUntil = max(e.heldUntil, now+e.clock.Jitter(wait))
 	}
 }
 
-func (g *Group) campaignDue() bool {
-	return g.unsyncedSteps == 0 && g.clock.Due(max(g.campaignAt, g.heldUntil))
+func (e *Elector) campaignDue() bool {
+	return e.unsyncedSteps == 0 && e.clock.Due(max(e.campaignAt, e.heldUntil))
 }

@@ -11,8 +11,8 @@ import (
 func TestOneOfTwoCrossingCampaignsGivesWay(t *testing.T) {
 	for _, rivalIsBehind := range []bool{false, true} {
 		g, host := ofThree(t)
-		g.campaigns++
-		g.seekPreVotes()
+		g.elector.campaigns++
+		g.elector.seekPreVotes()
 		host.sync(math.MaxInt)
 		last := g.log.lastEntry()
 		request := &wire.Message{Kind: wire.Message_PRE_VOTE, From: 2, Term: 6, Index: last.Index, LogTerm: last.Term}
@@ -32,8 +32,8 @@ func TestCampaignGivesWayOnceInATermHoweverLongItHasLasted(t *testing.T) {
 	g, host := ofThree(t)
 	last := g.log.lastEntry()
 	for _, stands := range []bool{false, true} {
-		g.campaigns += 3
-		g.seekPreVotes()
+		g.elector.campaigns += 3
+		g.elector.seekPreVotes()
 		host.sync(math.MaxInt)
 		hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE, From: 2, Term: 6, Index: last.Index, LogTerm: last.Term})
 		hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, From: 2, Term: 6, Commit: 1})
@@ -47,7 +47,7 @@ func TestCampaignGivesWayOnceInATermHoweverLongItHasLasted(t *testing.T) {
 func TestCampaignGivesWayToARivalThatNoLongerWill(t *testing.T) {
 	g, host := ofThree(t)
 	g.id = 3
-	g.seekPreVotes()
+	g.elector.seekPreVotes()
 	last := g.log.lastEntry()
 	hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE_RESPONSE, From: 2, Term: 6, Commit: 1})
 	hear(g, &wire.Message{Kind: wire.Message_PRE_VOTE, From: 2, Term: 6, Index: last.Index, LogTerm: last.Term})

@@ -1,0 +1,263 @@
+package raftgroup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/internal/cluster/quorum"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// A follower trusts its leader for as long as the leader's store is healthy, and
+// is quiescent. It checks on the leader itself only when it has a reason to: somebody
+// asked it the way, a commit is overdue, or it has heard nothing for a long time.
+const (
+	commitOverdue     = 500 * time.Millisecond
+	idleProbeInterval = 10 * time.Second
+	idleProbeQuiets   = 4
+	// Idle probes fall on a grid, so that they share their batches.
+	idleProbeGrid = time.Second
+	probeRetry    = 250 * time.Millisecond
+	probeTimeout  = time.Second
+
+	// CampaignRetry is the least time between campaigns.
+	CampaignRetry = 200 * time.Millisecond
+	// campaignStagger separates the voters' first campaigns, to avoid split votes.
+	campaignStagger = 60 * time.Millisecond
+	maxBackoffShift = 4
+	// timeWithin is how long awaitsTime waits.
+	timeWithin = 3 * time.Second
+)
+
+type election struct {
+	// heardAt is the time of the leader's last message.
+	heardAt time.Duration
+	// probedAt is when an unanswered check on the leader began, or 0.
+	probedAt, pokedAt time.Duration
+	// deferred is a pre-vote that came while the leader was still trusted.
+	deferred *received
+	// askedToLead is the term whose leader has asked this replica to take over, until takeOver acts on it.
+	askedToLead uint64
+
+	campaignAt time.Duration
+	campaigns  int
+	// unsureSince is when awaitsTime first put one off.
+	unsureSince time.Duration
+	// yieldedIn is the last term that it left to a rival. It does so once, since that one may be unable to win.
+	yieldedIn uint64
+	patience
+}
+
+func (e *Elector) tick() {
+	if e.lead != 0 && !e.trustsLeader() {
+		e.env.Counters.Failovers.Add(1)
+		e.forgetLeader()
+	}
+	if e.lead != 0 {
+		e.watchLeader()
+	} else if e.campaignDue() {
+		e.campaign()
+	}
+}
+
+// heard follows each message from the leader.
+func (e *Elector) heard() { e.heardAt, e.probedAt = e.clock.Now(), 0 }
+
+// peerChanged takes a change in a store's health, and reports whether it calls for a tick.
+func (e *Elector) peerChanged(c peers.Change, member bool) bool {
+	switch {
+	case e.lead == 0:
+		if c.Health != peers.Silent && member {
+			e.campaignAfresh()
+		}
+	case e.config.storeOf(e.lead) != c.Store:
+		return false
+	case c.Restarted:
+		e.forgetLeader()
+	}
+	return true
+}
+
+func (e *Elector) trustsLeader() bool {
+	store := e.config.storeOf(e.lead)
+	unanswered := e.probedAt != 0 && e.clock.Due(e.probedAt+probeTimeout+e.env.Peers.Slack(store))
+	return store != 0 && !unanswered && e.env.Peers.Health(store) != peers.Silent && !e.tally.tooSickToLead(store)
+}
+
+func (e *Elector) watchLeader() {
+	if e.tally.sickPeer(e.config.storeOf(e.lead)) {
+		e.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better
+	}
+	probeAt := e.heardAt + commitOverdue
+	if e.log.lastIndex() <= e.log.meta.Commit && e.config.Recorded() {
+		probeAt = (e.heardAt + max(idleProbeInterval, idleProbeQuiets*e.owner.QuietFor())).Truncate(idleProbeGrid)
+	}
+	if e.probedAt != 0 || e.clock.Due(probeAt) {
+		if e.config.Unrecorded() {
+			e.tally.quorumReachable(&e.ballots)
+		}
+		e.owner.CollectIfObsolete()
+		e.ProbeLeader()
+	}
+}
+
+// ProbeLeader asks the leader for a heartbeat, and forgets it if none comes in time.
+func (e *Elector) ProbeLeader() {
+	now := e.clock.Now()
+	if e.lead == 0 || e.leads() {
+		return
+	}
+	if e.probedAt == 0 {
+		e.probedAt = now
+	}
+	if e.pokedAt == 0 || e.clock.Due(e.pokedAt+probeRetry) {
+		e.pokedAt = now
+		e.config.send(&wire.Message{Kind: wire.Message_POKE, To: e.lead})
+		e.clock.WakeIn(probeRetry)
+	}
+}
+
+// probeAtOnce is ProbeLeader, however lately it has asked.
+func (e *Elector) probeAtOnce() {
+	e.pokedAt = 0
+	e.ProbeLeader()
+}
+
+func (e *Elector) forgetLeader() {
+	deferred := e.deferred
+	e.takeRole(0)
+	e.election = election{campaignAt: e.clock.Now() + e.stagger()}
+	e.clock.WakeAt(e.campaignAt)
+	if deferred != nil {
+		e.stepPreVoteRequest(deferred.from, deferred.Message)
+	}
+}
+
+// stagger is this replica's wait before a first campaign. The order of voters
+// differs from range to range, so a dead store's leaders scatter.
+func (e *Elector) stagger() time.Duration {
+	voters := e.tally.ReachableVoters()
+	wait := time.Duration(e.clock.Rand().Int64N(int64(campaignStagger / 3)))
+	self, _ := e.env.Cluster().Store(e.env.Store)
+	if self.Draining || self.Leaving || e.config.state.HasDiverged(e.id) || e.env.Space() != storeenv.Ample {
+		return wait + 2*CampaignRetry
+	}
+	if e.env.Peers.Pace(e.env.Store).Shed == 1 {
+		return wait + time.Duration(len(voters))*campaignStagger
+	}
+	if i := slices.Index(voters, e.env.Store); i >= 0 {
+		wait += time.Duration((uint64(i)+e.rangeID)%uint64(len(voters))) * campaignStagger
+	}
+	return wait
+}
+
+func (e *Elector) campaignBackoff() time.Duration {
+	return e.clock.Jitter(CampaignRetry << min(e.campaigns, maxBackoffShift))
+}
+
+// campaignAfresh forgets the campaigns that have failed, since the next may not, and returns when that is due.
+func (e *Elector) campaignAfresh() time.Duration {
+	e.campaigns, e.campaignAt = 0, e.clock.Now()+e.stagger()
+	return e.campaignAt
+}
+
+// campaign starts with a pre-vote, which disturbs nobody if there is a leader,
+// and draws a heartbeat from it. A replica that cannot win only asks for that.
+func (e *Elector) campaign() {
+	e.campaignAt = e.clock.Now() + e.campaignBackoff()
+	e.campaigns++
+	e.clock.WakeAt(e.campaignAt)
+	e.owner.CollectIfObsolete()
+	e.learnFromDirectory()
+	switch {
+	case !e.config.votes() || !e.tally.quorumReachable(&e.ballots):
+		e.pokeMembers()
+	case e.config.mayCampaign() && !e.awaitsTime():
+		e.seekPreVotes()
+	}
+}
+
+// FindLeader asks the other members for a heartbeat, unless the replica has a leader.
+func (e *Elector) FindLeader() {
+	if e.log.open && e.lead == 0 {
+		e.pokeMembers()
+	}
+}
+
+func (e *Elector) pokeMembers() {
+	for _, m := range e.config.desc().GetMembers() {
+		if m.Replica != e.id {
+			poke := &wire.Message{Kind: wire.Message_POKE, To: m.Replica}
+			e.log.tellCommitted(poke)
+			e.config.send(poke)
+		}
+	}
+}
+
+// stepPreVoteRequest answers only once the replica has no leader that it trusts.
+func (e *Elector) stepPreVoteRequest(from Sender, m *wire.Message) {
+	switch {
+	case e.lead != 0 && m.Term > e.log.meta.Term+1:
+		// The sender has seen a later term, and may be too new a member to be told of this one.
+	case e.leads() && e.replicator.quorum && (e.tally.healthy() || !e.tally.outdoneBy(from.Store)):
+		e.replicator.heartbeat(m.From)
+		return
+	case e.leads():
+	case e.lead == m.From && m.Term > e.log.meta.Term:
+		e.deferred = &received{m, from}
+		e.forgetLeader() // it no longer thinks that it leads
+		return
+	case e.lead != 0 && e.tally.outdoesSick(e.config.storeOf(e.lead)):
+		// The sender knows whether the others can do without that store. This replica's
+		// descriptor may be old, or it may have none.
+	case e.lead != 0:
+		e.deferred = &received{m, from}
+		e.env.Peers.Doubt(e.config.storeOf(e.lead))
+		e.ProbeLeader()
+		return
+	case e.upToDate(m):
+		e.campaignAt = max(e.campaignAt, e.clock.Now()+campaignStagger) // let it win
+		e.yieldTo(m)
+	case e.campaigns == 0:
+		e.campaignAt = e.clock.Now() // it cannot win without this replica's log
+		e.clock.WakeIn(0)
+	}
+	e.answerPreVote(from, m)
+}
+
+// yieldTo drops the replica's pre-votes as it grants a rival's, or both would vote for themselves. If their requests
+// have crossed, the lower ID gives way. A rival that asks after it has granted this one's will not.
+func (e *Elector) yieldTo(rival *wire.Message) {
+	own := &e.ballots.preVotes
+	granted := slices.ContainsFunc(own.words, func(w quorum.Word) bool { return w.Replica == rival.From })
+	if rival.Term == own.term && rival.Term != e.yieldedIn && (rival.From > e.id || granted) {
+		*own, e.yieldedIn = ballot{}, rival.Term
+	}
+}
+
+// awaitsTime puts off a campaign whose first entry would judge by the time what doubt is left, while another machine may yet tell it.
+func (e *Elector) awaitsTime() bool {
+	if e.config.state.Legacy == nil || len(e.config.desc().Members) == 1 || e.env.Peers.Vote() {
+		return false
+	}
+	e.unsureSince = cmp.Or(e.unsureSince, e.clock.Now())
+	return e.clock.Now() < e.unsureSince+timeWithin
+}
+
+func (e *Elector) askToTakeOver() { e.askedToLead = e.log.meta.Term }
+
+// takeOver campaigns at the leader's request, once all that is committed is applied.
+// It could not while a change of members is not, and the range would pause until the
+// transfer timed out; and any other backlog would pause it afterwards.
+func (e *Elector) takeOver() {
+	if e.askedToLead == 0 || e.log.applied.Index < e.log.meta.Commit {
+		return
+	}
+	term := e.askedToLead
+	if e.askedToLead = 0; term == e.log.meta.Term && !e.leads() && e.config.mayCampaign() {
+		e.seekVotes()
+	}
+}
