@@ -13,7 +13,7 @@ type stuckCommit struct {
 // that each hold both halves.
 //
 // Replicas are removed only exclusively, and by then the entry is among the
-// LoggedChanges, where Replica.PinnedBy looks. So the check and the pin are one step (R9).
+// log's Changes, where Replica.PinnedBy looks. So the check and the pin are one step (R9).
 func (g *Group) admit(m *wire.Message) {
 	for i, e := range m.Entries {
 		index := m.Index + 1 + uint64(i)

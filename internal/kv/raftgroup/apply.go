@@ -57,8 +57,24 @@ func (g *Group) Settle(changed bool) {
 	}
 }
 
-// MembersChanged is called when a change of members has been applied, after SetState.
-func (g *Group) MembersChanged(change *wire.MemberChange) {
+// ChangeApplied is called when a change has taken effect, after Config.SetState.
+func (g *Group) ChangeApplied(c *wire.Change) {
+	switch {
+	case c.Record != nil:
+		g.recordApplied(c.Record)
+	case c.Members != nil:
+		g.membersApplied(c.Members)
+	}
+}
+
+func (g *Group) recordApplied(record *wire.Incarnations) {
+	g.config.recordApplied(record)
+	if g.tally.endWait(); g.Leads() {
+		g.replicator.countQuorum()
+	}
+}
+
+func (g *Group) membersApplied(change *wire.MemberChange) {
 	g.config.membersApplied()
 	if !g.Leads() || !g.config.votes() {
 		return
@@ -84,14 +100,6 @@ func (g *Group) Truncate() {
 	}
 }
 
-// RecordApplied is called when a record of incarnations has been applied, after SetState.
-func (g *Group) RecordApplied(record *wire.Incarnations) {
-	g.config.recordApplied(record)
-	if g.tally.endWait(); g.Leads() {
-		g.replicator.countQuorum()
-	}
-}
-
 // Paused reports whether Pause was called.
 func (g *Group) Paused() bool { return g.config.paused != nil }
 
@@ -103,7 +111,9 @@ func (g *Group) PassOver() bool {
 	from, through, changed := g.config.beginPass(), g.log.applicable(), false
 	for _, c := range g.log.changes {
 		if from < c.index && c.index <= through {
-			g.passOver(c)
+			if g.config.passOver(c) {
+				g.ChangeApplied(c.Change)
+			}
 			changed = true
 		}
 	}
@@ -113,15 +123,4 @@ func (g *Group) PassOver() bool {
 		g.Settle(true)
 	}
 	return through > from
-}
-
-// passOver does for a change all that Raft would do if it were applied.
-func (g *Group) passOver(c loggedChange) {
-	switch {
-	case !g.config.passOver(c):
-	case c.Record != nil:
-		g.RecordApplied(c.Record)
-	case c.Members != nil:
-		g.MembersChanged(c.Members)
-	}
 }

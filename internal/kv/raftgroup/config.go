@@ -54,12 +54,10 @@ func (c *Config) desc() *seampb.Descriptor {
 	return state.GetRange()
 }
 
-// Members returns the configuration by which this replica's reads count.
-func (c *Config) Members() *quorum.Config { return c.appliedMembers }
-
-// Generation is that of the newest descriptor known to list the replica.
-func (c *Config) Generation() uint64 {
-	return max(c.log.meta.Generation, c.state.GetRange().GetGeneration())
+// Superseded returns a committed descriptor that covers the range's first key, and is newer than any
+// that is known to list this replica (R7). It returns nil if the store has heard of none.
+func (c *Config) Superseded() *seampb.Descriptor {
+	return c.env.Superseded(c.log.meta.Start, max(c.log.meta.Generation, c.state.GetRange().GetGeneration()))
 }
 
 // newerChange returns the position of the committed entry that made a newer descriptor of the range, or nil.
@@ -92,18 +90,47 @@ func (c *Config) mayReplace(source, target uint64) bool {
 		!slices.ContainsFunc(c.log.changes, func(logged loggedChange) bool { return rangestate.ForbidsReplacing(logged.Change, source, target) })
 }
 
-// LoggedMemberChanges counts the changes of members that are in the log and not yet applied.
-func (c *Config) LoggedMemberChanges() (n uint32) {
-	for _, logged := range c.log.changes {
-		if logged.GetMembers() != nil {
-			n++
-		}
-	}
-	return n
+// A Summary is what a replica publishes of its Config.
+type Summary struct {
+	// Start is the range's first key, which even an uninitialized replica knows.
+	Start []byte
+	// Members is the configuration by which reads count.
+	Members *quorum.Config
+	// Recorded is set once the replica has applied the record of its own store's incarnation, and Unrecorded
+	// while it is a voter that has not, or whose next process would not know that (R19).
+	Recorded, Unrecorded bool
+	// Latest is the descriptor as of the index Followed. That is the applied one, unless the replica is paused.
+	// SplitOff are the ranges that were split off by entries that it has only passed over.
+	Latest   *seampb.Descriptor
+	Followed uint64
+	SplitOff []*seampb.Descriptor
+	// LoggedMemberChanges counts those that are not yet applied. If there are any, LoggedRange is the descriptor that they would leave.
+	LoggedMemberChanges uint32
+	LoggedRange         *seampb.Descriptor
 }
 
-// LoggedRange returns the descriptor that the changes in the log would leave.
-func (c *Config) LoggedRange() *seampb.Descriptor {
+// Summarize shares nothing that the Config will change.
+func (c *Config) Summarize() Summary {
+	s := Summary{
+		Start: c.log.meta.Start, Members: c.appliedMembers, Recorded: c.recorded(), Unrecorded: c.unrecorded(),
+		Latest: c.desc(), Followed: c.log.applied.Index,
+	}
+	if c.passedOver() {
+		s.Followed, s.SplitOff = c.paused.index, c.paused.splitOff
+	}
+	for _, logged := range c.log.changes {
+		if logged.Members != nil {
+			s.LoggedMemberChanges++
+		}
+	}
+	if s.LoggedMemberChanges > 0 {
+		s.LoggedRange = c.loggedRange()
+	}
+	return s
+}
+
+// loggedRange returns the descriptor that the changes in the log would leave.
+func (c *Config) loggedRange() *seampb.Descriptor {
 	state, changes := c.followed()
 	for _, logged := range changes {
 		term, _ := c.log.term(logged.index)

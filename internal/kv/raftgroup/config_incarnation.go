@@ -50,17 +50,17 @@ func (c *Config) recordsOf(replica uint64) []uint64 {
 	return slices.DeleteFunc(records, func(incarnation uint64) bool { return incarnation == 0 })
 }
 
-// Recorded reports whether this replica has applied the record of its own store's
+// recorded reports whether this replica has applied the record of its own store's
 // incarnation. It then has all that it may have forgotten.
-func (c *Config) Recorded() bool { return c.appliedMembers.Full(c.id, c.env.Incarnation) }
+func (c *Config) recorded() bool { return c.appliedMembers.Full(c.id, c.env.Incarnation) }
 
 func (c *Config) noteReloaded() { c.reloaded = true }
 
-// Unrecorded reports whether the replica is a voter that is not Recorded. A learner from
+// unrecorded reports whether the replica is a voter that is not recorded. A learner from
 // before the restart may have become one unawares. It stays so until the next process would
 // know of the record too.
-func (c *Config) Unrecorded() bool {
-	return (!c.Recorded() || c.unsyncedRecords > 0) && (c.votes() || c.reloaded)
+func (c *Config) unrecorded() bool {
+	return (!c.recorded() || c.unsyncedRecords > 0) && (c.votes() || c.reloaded)
 }
 
 // recordApplied follows a record of incarnations that has taken effect.

@@ -60,14 +60,3 @@ func (c *Config) passOver(logged loggedChange) bool {
 
 // endPass follows the entries after the last change.
 func (c *Config) endPass(through uint64) { c.paused.index = max(c.paused.index, through) }
-
-// Latest returns the range's descriptor, with the changes that a paused replica has passed over.
-func (c *Config) Latest() *seampb.Descriptor { return c.desc() }
-
-// Followed returns the index as of which Latest is, and the ranges that were split off by entries that were only passed over.
-func (c *Config) Followed() (index uint64, splitOff []*seampb.Descriptor) {
-	if !c.passedOver() {
-		return c.log.applied.Index, nil
-	}
-	return c.paused.index, c.paused.splitOff
-}

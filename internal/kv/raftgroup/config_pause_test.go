@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -36,8 +37,8 @@ func pausedInAMove(t *testing.T, from uint64) (*Group, *idle) {
 	if g.config.mayCampaign() {
 		t.Error("it may campaign before it has followed the move")
 	}
-	if g.PassOver(); g.config.Latest().OnStore(from) != nil {
-		t.Fatalf("its latest descriptor is %v", g.config.Latest())
+	if g.PassOver(); g.config.Summarize().Latest.OnStore(from) != nil {
+		t.Fatalf("its latest descriptor is %v", g.config.Summarize().Latest)
 	}
 	return g, host
 }
@@ -70,7 +71,8 @@ func TestPausedReplicaThatWasReplacedStandsNoMore(t *testing.T) {
 	if g.config.mayCampaign() {
 		t.Error("it may campaign")
 	}
-	if g.Removed() || g.config.Generation() != g.config.state.Range.Generation || g.config.Members().Position(newcomer) >= 0 {
+	g.env.Directory.Learn(&seampb.Route{Range: g.config.desc()})
+	if g.Removed() || g.config.Superseded() == nil || g.config.Summarize().Members.Position(newcomer) >= 0 {
 		t.Error("it takes what it has passed over for applied")
 	}
 }

@@ -92,11 +92,11 @@ func (e *Elector) watchLeader() {
 		e.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better
 	}
 	probeAt := e.heardAt + commitOverdue
-	if e.log.lastIndex() <= e.log.meta.Commit && e.config.Recorded() {
+	if e.log.lastIndex() <= e.log.meta.Commit && e.config.recorded() {
 		probeAt = (e.heardAt + max(idleProbeInterval, idleProbeQuiets*e.owner.QuietFor())).Truncate(idleProbeGrid)
 	}
 	if e.probedAt != 0 || e.clock.Due(probeAt) {
-		if e.config.Unrecorded() {
+		if e.config.unrecorded() {
 			e.tally.quorumReachable(&e.ballots)
 		}
 		e.owner.CollectIfObsolete()
@@ -124,6 +124,19 @@ func (e *Elector) ProbeLeader() {
 func (e *Elector) probeAtOnce() {
 	e.pokedAt = 0
 	e.ProbeLeader()
+}
+
+// AskToBePressed asks the leader to bring this replica up to date though its disk is unwell,
+// because it is in the way of a snapshot that another range cannot do without.
+func (e *Elector) AskToBePressed() {
+	if e.lead != 0 && !e.leads() {
+		e.config.send(&wire.Message{Kind: wire.Message_POKE, To: e.lead, Pressing: true})
+	}
+}
+
+// AskToAdvance asks the leader to raise the closed timestamp.
+func (e *Elector) AskToAdvance(to int64) {
+	e.config.send(&wire.Message{Kind: wire.Message_ADVANCE, To: e.lead, Timestamp: to})
 }
 
 func (e *Elector) forgetLeader() {

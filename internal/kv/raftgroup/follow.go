@@ -89,16 +89,3 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 	}
 	return first != 0
 }
-
-// AskToBePressed asks the leader to bring this replica up to date though its disk is unwell,
-// because it is in the way of a snapshot that another range cannot do without.
-func (g *Group) AskToBePressed() {
-	if g.HasLeader() && !g.Leads() {
-		g.config.send(&wire.Message{Kind: wire.Message_POKE, To: g.elector.lead, Pressing: true})
-	}
-}
-
-// AskToAdvance asks the leader to raise the closed timestamp.
-func (g *Group) AskToAdvance(to int64) {
-	g.config.send(&wire.Message{Kind: wire.Message_ADVANCE, To: g.elector.lead, Timestamp: to})
-}

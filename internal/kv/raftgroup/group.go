@@ -71,5 +71,5 @@ func (g *Group) HasLeader() bool { return g.elector.lead != 0 }
 // LeaderStore returns the store of the leader, or 0.
 func (g *Group) LeaderStore() uint64 { return g.config.storeOf(g.elector.lead) }
 
-// HasLoggedChanges reports whether LoggedChanges would yield any.
+// HasLoggedChanges reports whether Log.Changes would yield any.
 func (g *Group) HasLoggedChanges() bool { return len(g.log.changes) > 0 }

@@ -178,7 +178,7 @@ func TestLoggedChangeOfMembersIsPublished(t *testing.T) {
 	host.sync(math.MaxInt)
 	before := host.published
 	numbered(g, 0, wire.EncodeAfter(changeTag, addLearner))
-	if host.sync(math.MaxInt); host.published == before || g.config.LoggedMemberChanges() != 1 {
+	if host.sync(math.MaxInt); host.published == before || g.config.Summarize().LoggedMemberChanges != 1 {
 		t.Error("the view does not show it")
 	}
 }

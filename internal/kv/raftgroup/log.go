@@ -99,9 +99,6 @@ func (l *Log) read(dst [][]byte, lo, hi, maxSize uint64) [][]byte {
 	return entries
 }
 
-// StartKey returns the range's first key, which even an uninitialized replica knows.
-func (l *Log) StartKey() []byte { return l.meta.Start }
-
 // End may be called from anywhere. It is exact only while the log stands still.
 func (l *Log) End() (term, index uint64) { return l.endTerm.Load(), l.endIndex.Load() }
 

@@ -106,7 +106,7 @@ func TestReplicaTellsTheMembersThatItHasLogged(t *testing.T) {
 	g, _ := ofThree(t)
 	change := &wire.Change{Generation: g.config.desc().Generation, Members: &wire.MemberChange{Kind: wire.MemberChange_ADD_LEARNER, Store: 9}}
 	hear(g, &wire.Message{From: 2, Term: 5, Index: g.log.applied.Index, LogTerm: g.log.applied.Term, EntriesTerm: 5, Entries: [][]byte{wire.EncodeAfter(changeTag, change)}})
-	if g.config.desc().OnStore(9) != nil || g.config.LoggedRange().OnStore(9) == nil {
-		t.Errorf("it has applied %v, and logged %v", g.config.desc(), g.config.LoggedRange())
+	if g.config.desc().OnStore(9) != nil || g.config.loggedRange().OnStore(9) == nil {
+		t.Errorf("it has applied %v, and logged %v", g.config.desc(), g.config.loggedRange())
 	}
 }

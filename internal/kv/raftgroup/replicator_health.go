@@ -81,7 +81,7 @@ func (r *Replicator) noteCondition() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.behind, c.proposed, c.full = c.behind[:0], r.log.lastIndex(), r.full
-	if !r.config.Recorded() {
+	if !r.config.recorded() {
 		c.behind = append(c.behind, r.env.Store)
 	}
 	for _, f := range r.followers {

@@ -18,7 +18,7 @@ type Tally struct {
 	// survey is the latest, or nil. It lasts for one run of Raft at most.
 	survey *survey
 	// awaited is why the range cannot go on, or nil. Any goroutine may read it.
-	awaited atomic.Pointer[wait]
+	awaited atomic.Pointer[Wait]
 }
 
 func (t *Tally) init(w *wiring, config *Config) { t.wiring, t.config = w, config }

@@ -88,7 +88,7 @@ func (t *Tally) tickSurvey(campaign *ballots) (passed bool) {
 	s.askAt = t.clock.Now() + wait
 	t.clock.WakeAt(s.askAt)
 	for _, store := range t.unsurveyed() {
-		t.tell(store, &wire.Control{SurveyQuestion: &wire.Survey{Nonce: s.nonce, Start: t.config.log.StartKey()}})
+		t.tell(store, &wire.Control{SurveyQuestion: &wire.Survey{Nonce: s.nonce, Start: t.config.log.meta.Start}})
 	}
 	return t.concludeSurvey()
 }
@@ -125,7 +125,7 @@ func (t *Tally) doubtful() bool {
 func (t *Tally) concludeSurvey() (passed bool) {
 	s := t.survey
 	doubtful := t.doubtful() // first, so that any store which ends the doubt is counted below
-	if s.missing = len(t.unsurveyed()); s.missing > 0 || t.env.Superseded(t.config.log.StartKey(), s.generation) != nil {
+	if s.missing = len(t.unsurveyed()); s.missing > 0 || t.env.Superseded(t.config.log.meta.Start, s.generation) != nil {
 		return false
 	}
 	if doubtful || t.waitsAlone() {

@@ -21,7 +21,7 @@ func TestIncarnationCountsOnlyWhileNoOtherIsLogged(t *testing.T) {
 		g.heed(g.log.noteAppended(2, 2, [][]byte{data}))
 	}
 	expect := func(when string, firstCounts, secondCounts bool) {
-		if c := g.config.Members(); c.Full(g.id, first) != firstCounts || c.Full(g.id, second) != secondCounts {
+		if c := g.config.Summarize().Members; c.Full(g.id, first) != firstCounts || c.Full(g.id, second) != secondCounts {
 			t.Errorf("%s, the members are %+v", when, c.Members)
 		}
 	}

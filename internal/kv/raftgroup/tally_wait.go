@@ -9,10 +9,23 @@ import (
 	"github.com/seamkv/seam/internal/cluster/quorum"
 )
 
-// A wait is why a range cannot go on, though most of its voters answer.
-type wait struct {
-	stores, oldDisks []uint64
-	why              string
+// A Wait is why a range cannot go on, though most of its voters answer. It is zero if the range waits for nobody.
+type Wait struct {
+	// Stores must answer before the range can record a restart. One that is gone is listed
+	// only if no other could help. A sole voter lists its own if it doubts its disk.
+	Stores []uint64
+	// OldDisks are the voters' stores that are known to have forgotten.
+	OldDisks []uint64
+	// Why is what WhyWaiting said when the wait began.
+	Why string
+}
+
+// Wait may be called from anywhere.
+func (t *Tally) Wait() Wait {
+	if awaited := t.awaited.Load(); awaited != nil {
+		return *awaited
+	}
+	return Wait{}
 }
 
 // quorumReachable reports whether the stores that answer could elect and commit. If
@@ -36,8 +49,8 @@ func (t *Tally) quorumReachable(campaign *ballots) bool {
 	case verdict == quorum.Enough && t.survey != nil && t.wonHollow(campaign): // it asks on, since a voter may yet apply the split
 		awaited = t.unsurveyed()
 	}
-	if !slices.Equal(awaited, t.WaitingFor()) || !slices.Equal(old, t.OldDisks()) {
-		t.awaited.Store(&wait{awaited, old, t.explainWait(awaited)})
+	if was := t.Wait(); !slices.Equal(awaited, was.Stores) || !slices.Equal(old, was.OldDisks) {
+		t.awaited.Store(&Wait{awaited, old, t.explainWait(awaited)})
 	}
 	return verdict != quorum.Short
 }
@@ -45,33 +58,8 @@ func (t *Tally) quorumReachable(campaign *ballots) bool {
 // endWait is for when the range has shown that it can go on.
 func (t *Tally) endWait() { t.awaited.Store(nil) }
 
-// WaitingFor lists the stores that must answer before the range can record a restart and go on. One that is gone
-// is listed only if no other could help. A sole voter lists its own if it doubts its disk. It may be called from anywhere.
-func (t *Tally) WaitingFor() []uint64 {
-	if awaited := t.awaited.Load(); awaited != nil {
-		return awaited.stores
-	}
-	return nil
-}
-
-// OldDisks lists the voters' stores that are known to have forgotten, while the range waits. It may be called from anywhere.
-func (t *Tally) OldDisks() []uint64 {
-	if awaited := t.awaited.Load(); awaited != nil {
-		return awaited.oldDisks
-	}
-	return nil
-}
-
-// WhyWaiting explains WaitingFor to a caller, or returns "" if the range waits for nobody.
-func (t *Tally) WhyWaiting() string { return t.explainWait(t.WaitingFor()) }
-
-// WhyWaitBegan is WhyWaiting as it was when the wait began. It may be called from anywhere.
-func (t *Tally) WhyWaitBegan() string {
-	if awaited := t.awaited.Load(); awaited != nil {
-		return awaited.why
-	}
-	return ""
-}
+// WhyWaiting explains the Wait to a caller, or returns "" if the range waits for nobody.
+func (t *Tally) WhyWaiting() string { return t.explainWait(t.Wait().Stores) }
 
 func (t *Tally) explainWait(awaited []uint64) string {
 	if len(awaited) == 0 {

@@ -90,7 +90,7 @@ func (c *Confirmer) carryOut(out *outcome) {
 		r := read.Replica
 		c.release(read)
 		c.env.Counters.Refused.Add(1)
-		why := cmp.Or(r.Raft().Tally().WhyWaitBegan(), "no majority confirmed that this replica still leads")
+		why := cmp.Or(r.Raft().Tally().Wait().Why, "no majority confirmed that this replica still leads")
 		read.Call.Refuse(seampb.Error_UNAVAILABLE, c.env.Directory.Lookup(read.Call.Request.Key()), "range %d: %s", r.RangeID(), why)
 		read.Reading = replica.Reading{}
 		c.host.CheckLeadership(r)

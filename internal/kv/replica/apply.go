@@ -113,11 +113,7 @@ func (r *Replica) applyEntry(b *mvcc.Batch, e raftgroup.Entry, writes *wire.Writ
 
 // followChange does what follows from a change that has taken effect, if it is no split or Commit.
 func (r *Replica) followChange(c *wire.Change) {
-	switch {
-	case c.Record != nil:
-		r.raft.RecordApplied(c.Record)
-	case c.Members != nil:
-		r.raft.MembersChanged(c.Members)
+	switch r.raft.ChangeApplied(c); {
 	case c.Thresholds != nil:
 		r.meter.NoteMarks(r.env.Peers.Witnessed())
 	case c.Abort != nil && r.raft.Leads():

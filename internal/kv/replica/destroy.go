@@ -45,7 +45,7 @@ func (r *Replica) dismissedBy() *seampb.Descriptor {
 	if r.raft.Removed() {
 		return r.machine.Desc()
 	}
-	newer := r.env.Superseded(r.raft.Log().StartKey(), r.raft.Config().Generation())
+	newer := r.raft.Config().Superseded()
 	switch {
 	case newer == nil:
 		return nil

@@ -74,23 +74,22 @@ func (r *Replica) progress() lifecycle.Progress {
 
 // newView has publishApplied's list of whatever an entry of writes can change.
 func (r *Replica) newView() *lifecycle.View {
+	config := r.raft.Config().Summarize()
 	v := &lifecycle.View{
-		State: r.gate.State(), RangeState: r.machine.State, Start: r.raft.Log().StartKey(), Term: r.raft.Term(),
+		State: r.gate.State(), RangeState: r.machine.State, Start: config.Start, Term: r.raft.Term(),
 		GCThreshold: r.machine.Data.GCThreshold, Tombstones: r.machine.Data.Tombstones,
 		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Log().Durable() >= r.machine.State.Frozen.At.Index,
 		Snapshots:     r.snapshots, Span: r.machine.Span(),
 		Locks: r.machine.Data.Locks, Recall: r.machine.Data.Recall(),
 	}
 	v.Advance(r.progress())
-	v.Members, v.Halted, v.Latest = r.raft.Config().Members(), r.raft.Halted(), r.raft.Config().Latest()
-	v.PassedOver, v.SplitOff = r.raft.Config().Followed()
-	v.Unrecorded, v.Contested = r.raft.Config().Unrecorded(), r.contested()
-	if v.LoggedMemberChanges = r.raft.Config().LoggedMemberChanges(); v.LoggedMemberChanges > 0 {
-		v.LoggedRange = r.raft.Config().LoggedRange()
-	}
+	v.Members, v.Halted, v.Latest = config.Members, r.raft.Halted(), config.Latest
+	v.PassedOver, v.SplitOff = config.Followed, config.SplitOff
+	v.Unrecorded, v.Contested = config.Unrecorded, r.contested()
+	v.LoggedMemberChanges, v.LoggedRange = config.LoggedMemberChanges, config.LoggedRange
 	if r.raft.Running() {
 		v.Leader = r.raft.LeaderStore()
-		v.Trusted = r.raft.Config().Recorded() && !r.diverged()
+		v.Trusted = config.Recorded && !r.diverged()
 		v.Serving = r.raft.Serving()
 	}
 	return v

@@ -163,10 +163,10 @@ func (r *Replica) Info() *seampb.ReplicaInfo { return r.info(r.View()) }
 func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info := &seampb.ReplicaInfo{
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied(), Closed: v.Closed(), GcThreshold: v.GCThreshold,
-		LiveBytes: v.Sizes().Live, StoredBytes: v.Sizes().Stored, Load: r.Load(), WaitingFor: r.raft.Tally().WaitingFor(), Snapshots: v.Snapshots,
+		LiveBytes: v.Sizes().Live, StoredBytes: v.Sizes().Stored, Load: r.Load(), WaitingFor: r.raft.Tally().Wait().Stores, Snapshots: v.Snapshots,
 		Diverged: v.RangeState.HasDiverged(r.ID()), Disputed: v.RangeState.GetDisputed(), Halted: v.Halted, Timeouts: r.requests.Timeouts(),
 	}
-	info.OldDisks, info.Unrecorded, info.NoCopy = r.raft.Tally().OldDisks(), v.Unrecorded, r.checker.NoCopy()
+	info.OldDisks, info.Unrecorded, info.NoCopy = r.raft.Tally().Wait().OldDisks, v.Unrecorded, r.checker.NoCopy()
 	info.LastTerm, info.LastIndex = r.raft.Log().End()
 	info.LoggedMemberChanges = v.LoggedMemberChanges
 	info.LoggedRange = v.LoggedRange

@@ -185,7 +185,7 @@ func (s *Store) Stats() Stats {
 		if v.Halted != "" {
 			stats.Halted++
 		}
-		if len(r.Raft().Tally().WaitingFor()) > 0 {
+		if len(r.Raft().Tally().Wait().Stores) > 0 {
 			stats.Waiting++
 		}
 		if v.Leader == s.env.Store {

@@ -152,7 +152,7 @@ func (s installer) plan(h *wire.SnapshotHeader, since time.Duration) (plan insta
 			s.env.Directory.Learn(&seampb.Route{Range: desc})
 			w := s.workerOf(held.Value.RangeID())
 			if w.Post(held.Value.Wake); h.Pressing {
-				w.Post(held.Value.Raft().AskToBePressed)
+				w.Post(held.Value.Raft().Elector().AskToBePressed)
 			}
 			return plan, fmt.Errorf("range %d is in the way: %w", held.Value.RangeID(), err)
 		}

@@ -44,7 +44,7 @@ func (s *Store) nextKey(last []byte, moveOn bool, suits func(*replica.Replica) b
 // canCommit asks for more than leadership, since a leader that has lost its majority does not step down until it has tried.
 func (s *Store) canCommit(r *replica.Replica) bool {
 	v := r.View()
-	if !v.State.HasData() || v.Leader != s.env.Store || !v.Serving || v.Halted != "" || len(r.Raft().Tally().WaitingFor()) > 0 {
+	if !v.State.HasData() || v.Leader != s.env.Store || !v.Serving || v.Halted != "" || len(r.Raft().Tally().Wait().Stores) > 0 {
 		return false
 	}
 	return v.Members.Majority(v.Members.Where(func(m quorum.Member) bool { return s.env.Peers.Incarnation(m.Store) != 0 }))

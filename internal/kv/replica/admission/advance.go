@@ -67,7 +67,7 @@ func (q *Queue) seekAdvance(to int64) {
 		q.AdvanceTo(to)
 	case q.advanceAsked <= q.machine.Data.Closed || q.host.Now() >= q.advanceAskedAt+followerTimeout:
 		q.advanceAsked, q.advanceAskedAt = to, q.host.Now()
-		q.raft.AskToAdvance(to)
+		q.raft.Elector().AskToAdvance(to)
 	case to > q.advanceAsked:
 		q.clock.WakeAt(q.advanceAskedAt + followerTimeout)
 	}

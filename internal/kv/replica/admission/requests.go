@@ -104,7 +104,7 @@ func (q *Queue) Handle(c Call) {
 		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+q.raft.Halted())
 	case q.raft.Paused() && followerRead:
 		q.refuse(c, seampb.Error_UNAVAILABLE, seampb.WhyPaused)
-	case v.Unrecorded && (followerRead || len(q.raft.Tally().WaitingFor()) > 0):
+	case v.Unrecorded && (followerRead || len(q.raft.Tally().Wait().Stores) > 0):
 		q.refuse(c, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.Tally().WhyWaiting(), "this replica restarted, and is waiting for its peers"))
 	case q.disputes(request):
 		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
