@@ -39,6 +39,41 @@ func (g *Group) takeNotice(from Sender, m *wire.Message) {
 	}
 }
 
+// takeAppend makes the log match the leader's as far as the message goes, if it matches
+// where the message begins. The answer waits until the log is durable.
+func (g *Group) takeAppend(from Sender, m *wire.Message) {
+	matched, appended := m.Index+uint64(len(m.Entries)), false
+	switch {
+	case m.Index < g.log.meta.Commit:
+		matched = g.log.meta.Commit
+	case !g.log.hasEntry(m.Index, m.LogTerm):
+		refusal := &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: m.From, Term: m.Term, Index: m.Index, Reject: true, Stuck: g.stuckAt()}
+		refusal.RejectHint, refusal.LogTerm = g.log.lastUpToTerm(min(m.Index, g.log.lastIndex()), m.LogTerm)
+		g.answer(from, refusal)
+		return
+	default:
+		first, entries := m.Index+1, m.Entries
+		for len(entries) > 0 && g.log.hasEntry(first, m.EntriesTerm) { // a late message must not cut the log short
+			first, entries = first+1, entries[1:]
+		}
+		g.log.commit(min(m.Commit, matched))
+		if appended = len(entries) > 0; appended {
+			g.appendToLog(first, m.EntriesTerm, entries...)
+		}
+	}
+	stuck := g.stuckAt()
+	if m.Number != 0 && stuck == 0 && matched == m.Index+uint64(len(m.Entries)) && g.host.Link(from.Store, g.rangeID).acknowledge(g, from, m) {
+		return
+	}
+	if appended {
+		g.clock.WakeIn(commitOverdue)
+	}
+	g.answer(from, &wire.Message{Kind: wire.Message_APPEND_RESPONSE, To: m.From, Term: m.Term, Index: matched, Stuck: stuck})
+}
+
+// cutShort leaves an append with its first few entries. Its number stood for all of them, so it loses that (R40).
+func cutShort(m *wire.Message, entries int) { m.Entries, m.Number = m.Entries[:entries], 0 }
+
 // takeHeartbeat takes a commit index, which is no higher than the leader was told that this log matches.
 func (g *Group) takeHeartbeat(from Sender, m *wire.Message) {
 	if m.ToIncarnation != g.env.Incarnation {

@@ -22,7 +22,7 @@ const (
 // Each number still means one message of plain Raft, about one range, and is taken as that message.
 // No number says anything of another, so a frame may be lost, repeated or late like any message.
 //
-// sent.go is the leaders' end, and taken.go the followers'. A Link belongs to its worker.
+// link_leader.go is the leaders' end, and link_follower.go the followers'. A Link belongs to its worker.
 type Link struct {
 	Peer Sender
 	// Queued is the worker's mark that the link is in its list.

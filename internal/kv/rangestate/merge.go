@@ -21,7 +21,7 @@ import (
 //
 // This file is what the entries do. Commit, Abort and Close are checked by the attempt
 // alone, so they cannot fail (R10). controller/merge.go is how L's leader gets them
-// proposed, and raftgroup/admit.go is how a store keeps a Commit out of its log until
+// proposed, and raftgroup/follow_admit.go is how a store keeps a Commit out of its log until
 // it could apply it (R8).
 
 // Mergeable reports whether two ranges are adjacent, have one policy, and are on the same few stores.

@@ -6,7 +6,7 @@
 //
 //	R8 short-name
 //		What the guard ensures.
-//		in internal/kv/raftgroup/admit.go
+//		in internal/kv/raftgroup/follow_admit.go
 //		- the text to replace, which must occur once
 //		+ what replaces it
 //		by internal/testing/sim/scenario TestScripts/some_case TestOtherCase

@@ -7,7 +7,7 @@ import (
 
 // A leader holds its log for a snapshot in flight, and until the follower has replayed what was written
 // meanwhile (R17). The logs must stay within log.max-bytes, so when room runs out the range's writes wait.
-// One slow follower must not stop them for long, so the hold is soon given up. The next snapshot gets a ration (ration.go).
+// One slow follower must not stop them for long, so the hold is soon given up. The next snapshot gets a ration (replicator_ration.go).
 
 const (
 	// Beyond holdInFlight, or holdAfter without progress, the log is held only while there is plenty of room.
