@@ -42,20 +42,21 @@ func ExampleConfig_tls() {
 	defer c.Close()
 }
 
-// A payment is named, so that any process may repeat it until it has an answer,
-// and has a floor, so that it cannot overdraw the account.
+// A payment has a dated ID, so that any process may repeat it however late,
+// and a floor, so that it cannot overdraw the account.
 func ExampleClient_Add() {
 	ctx, c := context.Background(), connect()
 	defer c.Close()
 	account := []byte("balance/alice")
+	made := c.Now() // saved with each ID, and the same in every repeat
 
 	pay := func(id string, amount int64) {
-		r, err := c.Add(ctx, account, amount, client.RequestID(id), client.Floor(0))
+		r, err := c.Add(ctx, account, amount, client.DatedRequestID(id, made), client.Floor(0))
 		switch {
 		case errors.Is(err, client.ErrBelowFloor):
 			fmt.Println(id, "declined; the balance is", r.Total)
 		case err != nil:
-			log.Fatal(err) // or try again later, under the same name
+			log.Fatal(err) // or try again later, with the same ID and date
 		default:
 			fmt.Println(id, "done; the balance is", r.Total)
 		}
@@ -142,7 +143,7 @@ func ExampleClient_Scan() {
 	// 1 from user/cy
 }
 
-// Archival: copy a span out, and delete it.
+// Archival: copy a span out at one timestamp, and delete it unless something has been put there since.
 func ExampleClient_Iterate() {
 	ctx, c := context.Background(), connect()
 	defer c.Close()
@@ -153,14 +154,19 @@ func ExampleClient_Iterate() {
 	}
 
 	start, end := []byte("journal/"), []byte("journal/2026")
-	for item, err := range c.Iterate(ctx, start, end) {
+	ts, err := c.Instant(ctx, client.Span{Start: start, End: end})
+	if err != nil {
+		log.Fatal(err)
+	}
+	for item, err := range c.Iterate(ctx, start, end, client.AtConfirmed(ts)) {
 		if err != nil {
 			log.Fatal(err)
 		}
 		fmt.Println("archived", string(item.Key))
 	}
-	if _, err := c.DeleteSpan(ctx, start, end); err != nil {
-		log.Fatal(err)
+	purge := client.NewTxn().IfSpan(start, end, client.NotPutSince(ts)).DeleteSpan(start, end)
+	if _, err := c.Commit(ctx, purge, client.DatedRequestID(fmt.Sprint("archive/2025/", ts), ts)); err != nil {
+		log.Fatal(err) // after ErrConditionFailed, copy the span again
 	}
 	left, _, err := c.Count(ctx, start, []byte("journal0"))
 	fmt.Println(left, "left", err)
@@ -196,7 +202,7 @@ func ExampleClient_BatchGet() {
 	ctx, c := context.Background(), connect()
 	defer c.Close()
 	accounts := [][]byte{[]byte("wallet/zoe"), []byte("wallet/nobody"), []byte("wallet/ann")}
-	if _, err := c.Commit(ctx, client.NewTxn().Transfer(accounts[0], accounts[2], 30)); err != nil {
+	if _, err := c.Commit(ctx, client.NewTxn().Transfer(accounts[0], accounts[2], 30), client.DatedRequestID("gift", c.Now())); err != nil {
 		log.Fatal(err)
 	}
 

@@ -9,21 +9,22 @@ import (
 	"github.com/seamkv/seam/client"
 )
 
-// A payment is a debit, a credit and a journal entry, all or nothing. It is named, so
-// that any process may repeat it until it has an answer.
+// A payment is a debit, a credit and a journal entry, all or nothing. It has a dated
+// ID, so that any process may repeat it however late.
 func ExampleClient_Commit() {
 	ctx, c := context.Background(), connect()
 	defer c.Close()
 	carol, dave := []byte("balance/carol"), []byte("balance/dave")
-	if _, err := c.Add(ctx, carol, 100); err != nil {
+	made := c.Now() // saved with each ID, and the same in every repeat
+	if _, err := c.Add(ctx, carol, 100, client.DatedRequestID("deposit", made)); err != nil {
 		log.Fatal(err)
 	}
 
 	pay := func(entry string, amount int64) {
 		txn := client.NewTxn().
 			Transfer(carol, dave, amount, client.Floor(0)).
-			Put([]byte(entry), fmt.Appendf(nil, "carol pays dave %d", amount))
-		r, err := c.Commit(ctx, txn, client.RequestID(entry))
+			PutIfAbsent([]byte(entry), fmt.Appendf(nil, "carol pays dave %d", amount))
+		r, err := c.Commit(ctx, txn, client.DatedRequestID(entry, made))
 		if leg, ok := errors.AsType[*client.LegError](err); ok {
 			fmt.Printf("%s declined: %s holds %d\n", entry, leg.Key, leg.Total)
 		} else if err != nil {
@@ -83,12 +84,14 @@ func ExampleTxn_PutEntry() {
 	pay := client.NewTxn().
 		Transfer(frank, []byte("balance/gina"), 70, client.Floor(0)).
 		Add(frank, -1, client.Floor(0), client.MustExist()).Add([]byte("balance/fees"), 1).
+		If(entry, client.VersionIs(0)).
 		PutEntry(entry, []client.Field{client.SequenceOf(frank), client.Text(": rent, leaving "), client.BalanceOf(frank)})
 
-	if _, err := c.Add(ctx, frank, 100); err != nil {
+	made := c.Now()
+	if _, err := c.Add(ctx, frank, 100, client.DatedRequestID("deposit", made)); err != nil {
 		log.Fatal(err)
 	}
-	if _, err := c.Commit(ctx, pay, client.RequestID(string(entry))); err != nil {
+	if _, err := c.Commit(ctx, pay, client.DatedRequestID(string(entry), made)); err != nil {
 		log.Fatal(err)
 	}
 	r, err := c.Get(ctx, entry)

@@ -1,8 +1,9 @@
 #!/usr/bin/env node
-// Pays once, however often it has to ask. Exits with 3 if the payment is declined or invalid.
+// Pays once, however often it has to ask. Exits with 3 if the payment is declined or invalid, and with 4 if it is too late to tell.
 //
-//   SEAM_URLS=http://db1:7401,http://db2:7401 ./pay.mjs FROM TO AMOUNT REQUEST_ID
+//   SEAM_URLS=http://db1:7401,http://db2:7401 ./pay.mjs FROM TO AMOUNT REQUEST_ID REQUEST_DATE
 //
+// The date is the time at which you made the ID, in Unix nanoseconds. Save the two together, and give the same two each time.
 // With https, SEAM_CERTS names the folder that has ca.crt, client.crt and client.key.
 import { readFileSync } from "node:fs";
 import http from "node:http";
@@ -29,16 +30,21 @@ async function call(path, request) {
       const answer = await post(url.trim().replace(/\/$/, "") + path, request).catch((error) => ({ body: error.message }));
       if (answer.status === 200 && answer.body.includes('"timestamp"')) return answer;
       if ([400, 422].includes(answer.status) && answer.body.includes('"reason"')) return answer;
+      if (answer.status === 500 && answer.body.includes('"REQUEST_ID_FORGOTTEN"')) {
+        console.error("check your own records:", answer.body);
+        process.exit(4);
+      }
       console.error(`${url}: ${answer.body}`);
     }
   }
-  console.error("no answer yet: run this again with the same request ID");
+  console.error("no answer yet: run this again with the same request ID and date");
   process.exit(1);
 }
 
 // Amounts and timestamps stay strings, since a Number would round them.
-const [from, to, amount, request_id] = process.argv.slice(2);
-const { status, body } = await call("/v1/transfer", { from, to, amount, min: "0", request_id });
+const [from, to, amount, request_id, request_date] = process.argv.slice(2);
+if (!request_date) throw new Error("give FROM TO AMOUNT REQUEST_ID REQUEST_DATE");
+const { status, body } = await call("/v1/transfer", { from, to, amount, min: "0", request_id, request_date });
 if (status !== 200) {
   console.error("not paid:", body);
   process.exit(3);

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Pays once, however often it has to ask. Exits with 3 if the payment is declined or invalid.
+"""Pays once, however often it has to ask. Exits with 3 if the payment is declined or invalid, and with 4 if it is too late to tell.
 
-    SEAM_URLS=http://db1:7401,http://db2:7401 ./pay.py FROM TO AMOUNT REQUEST_ID
+    SEAM_URLS=http://db1:7401,http://db2:7401 ./pay.py FROM TO AMOUNT REQUEST_ID REQUEST_DATE
 
+The date is the time at which you made the ID, in Unix nanoseconds. Save the two together, and give the same two each time.
 With https, SEAM_CERTS names the folder that has ca.crt, client.crt and client.key.
 """
 import http.client
@@ -39,13 +40,16 @@ def call(path, request):
                 status, body = None, error
             if (status == 200 and '"timestamp"' in body) or (status in (400, 422) and '"reason"' in body):
                 return status, body
+            if status == 500 and '"REQUEST_ID_FORGOTTEN"' in body:
+                print("check your own records:", body, file=sys.stderr)
+                sys.exit(4)
             print(f"{url}: {body}", file=sys.stderr)
         time.sleep(0.5)
-    sys.exit("no answer yet: run this again with the same request ID")
+    sys.exit("no answer yet: run this again with the same request ID and date")
 
 
-payer, payee, amount, request_id = sys.argv[1:]
-status, body = call("/v1/transfer", {"from": payer, "to": payee, "amount": amount, "min": 0, "request_id": request_id})
+payer, payee, amount, request_id, date = sys.argv[1:]
+status, body = call("/v1/transfer", {"from": payer, "to": payee, "amount": amount, "min": 0, "request_id": request_id, "request_date": date})
 if status != 200:
     print("not paid:", body, file=sys.stderr)
     sys.exit(3)

@@ -23,9 +23,12 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 
 var programs = []string{"pay.sh", "pay.py", "pay.mjs"}
 
+// made is the date of every request ID.
+var made = fmt.Sprint(time.Now().UnixNano())
+
 // pay runs a program, which must exit with a code and print some text.
 func pay(t *testing.T, env []string, code int, prints, program string, args ...string) {
-	cmd := exec.CommandContext(t.Context(), "./"+program, args...)
+	cmd := exec.CommandContext(t.Context(), "./"+program, append(args, made)...)
 	cmd.Env = append(append(os.Environ(), "no_proxy=*"), env...)
 	if out, err := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != code || !strings.Contains(string(out), prints) {
 		t.Errorf("%s %q: %v\n%s", program, args, err, out)
@@ -115,5 +118,26 @@ func TestNoExampleTakesAnothersAnswerForSeamsNo(t *testing.T) {
 	for _, program := range programs {
 		seam(t, c, "put", "alice", "100")
 		pay(t, []string{"SEAM_URLS=" + proxy.URL + "," + c.Node(0).URL() + "/"}, 0, "paid at 1", program, "alice", "bob", "70", program)
+	}
+}
+
+func TestNoExamplePaysAgainOnceItsIDIsForgotten(t *testing.T) {
+	c := localtest.Start(t, local.Config{Nodes: 1})
+	env := []string{"SEAM_URLS=" + c.Node(0).URL()}
+	seam(t, c, "put", "alice", "100")
+	for _, program := range programs {
+		pay(t, env, 0, "paid at 1", program, "alice", "bob", "10", program)
+	}
+	seam(t, c, "config", "set", "request.keep=1s")
+	for _, program := range programs {
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			if _, err := c.Run(t.Context(), "request-status", program, "--transaction"); err != nil {
+				break
+			}
+		}
+		pay(t, env, 4, "REQUEST_ID_FORGOTTEN", program, "alice", "bob", "10", program)
+	}
+	if left := seam(t, c, "get", "alice"); left != "70" {
+		t.Errorf("alice has %s", left)
 	}
 }

@@ -67,6 +67,14 @@ func (s shell) ok(args ...string) string {
 	return stdout
 }
 
+// warns runs a command that must succeed, with some text on its standard error.
+func (s shell) warns(want string, args ...string) {
+	s.Helper()
+	if stdout, stderr, code := s.run(args...); code != 0 || !strings.Contains(stderr, want) {
+		s.Fatalf("seam %.80q: exit %d, with no warning of %q\n%s%s", args, code, want, stdout, stderr)
+	}
+}
+
 func (s shell) prints(want string, args ...string) {
 	s.Helper()
 	if got := s.ok(args...); got != want {

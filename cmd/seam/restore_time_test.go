@@ -30,7 +30,7 @@ func TestRestoreHasTheSettingsAndPoliciesOfItsTime(t *testing.T) {
 	s.ok("policy", "set", "--prefix", "acct/", "--replicas", "3")
 	at := fmt.Sprint(decode[item](s, "timestamp", "put", "a", "1").Timestamp)
 	policies, settings := s.ok("policy", "list", "--json"), s.ok("config", "get")
-	s.ok("config", "set", "request.keep=10s", "history.keep=7m")
+	s.warns("pays again", "config", "set", "request.keep=10s", "history.keep=7m")
 	s.ok("policy", "drop", "--prefix", "acct/")
 	s.ok("policy", "set", "--prefix", "later/", "--replicas", "3")
 	s.backup(dir)

@@ -45,7 +45,7 @@ func backUpAPayment(t *testing.T, settings ...string) string {
 }
 
 func forgetARequestID(t *testing.T, s shell) {
-	s.ok("config", "set", "request.keep=1s", "history.keep=1s")
+	s.warns("pays again", "config", "set", "request.keep=1s", "history.keep=1s")
 	eventually(t, "the standby forgot a request ID", func() bool {
 		total, _, code := s.run("add", "smoke", "1", "--request-id", "s")
 		return code == 0 && total != "1\n"

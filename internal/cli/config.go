@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
@@ -93,12 +94,23 @@ func (s *session) changeSettings(ctx context.Context, req *seampb.ChangeSettings
 		names = append(names, name)
 	}
 	return afterChange(func() error {
+		if warning := warningAbout(given); warning != "" {
+			fmt.Fprintln(s.err, "seam: warning:", warning)
+		}
 		status, err := s.admin.Status(ctx)
 		if err != nil {
 			return err
 		}
 		return s.printSettings(describeSettings(cluster.Assignments, status.Nodes, names))
 	})
+}
+
+// warningAbout says what is unsafe in some assignments, if anything. They are allowed, since tests need them.
+func warningAbout(assignments []string) string {
+	if keep := settings.Default().Over(assignments).RequestKeep; keep < time.Minute {
+		return fmt.Sprintf("request.keep is only %v, and one call may be retried for 15 s; a later repeat pays again unless its request ID has a date", keep)
+	}
+	return ""
 }
 
 type settingJSON struct {

@@ -47,6 +47,9 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 			if err := cmp.Or(cleanAddrs("--join", cfg.Join), cfg.Validate()); err != nil {
 				return invalid(err)
 			}
+			if warning := warningAbout(set); warning != "" {
+				cfg.Logger.Warn(warning)
+			}
 			cfg.Version = version()
 			return serve(cmd.Context(), cfg)
 		},

@@ -19,8 +19,9 @@ func newTransfer() *cobra.Command {
 A counter is decimal text, and 0 if absent.
 
 Repeated with the same --request-id, it changes nothing and gives the first answer,
-even if that was no.`,
-		Example: "  seam transfer balance/alice balance/bob 70 --min 0 --request-id rent-2027-01",
+even if that was no. Save the time at which you made the ID, and give it each time as
+--request-date: without that, a repeat after request.keep pays again.`,
+		Example: "  seam transfer balance/alice balance/bob 70 --min 0 --request-id rent-2027-01 --request-date $made",
 	}
 	id := addRequestIDFlag(cmd)
 	floor := cmd.Flags().String("min", "", "if FROM would be left below `M`, change nothing and exit with 3")

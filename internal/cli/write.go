@@ -112,7 +112,7 @@ func newAdd() *cobra.Command {
 		Use:     "add KEY N",
 		Short:   "Add N to a counter, and print the new total",
 		Long:    "Add N to a counter, and print the new total. A counter is decimal text, and 0 if absent.",
-		Example: "  seam add balance 100\n  seam add balance -30 --min 0 --request-id payment-17",
+		Example: "  seam add balance 100\n  seam add balance -30 --min 0 --request-id payment-17 --request-date $made",
 	}
 	id := addRequestIDFlag(cmd)
 	floor := cmd.Flags().String("min", "", "if the total would be below `M`, change nothing and exit with 3")

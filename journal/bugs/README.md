@@ -558,6 +558,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Progress just before a large revision was printed as that revision](bug-progress-rounded-up.md) | |
 | [Java's `HttpURLConnection` and wget paid twice](bug-java-and-wget-paid-twice.md) | |
 | [Most libraries got a new TLS connection for each payment](https-closed-each-connection.md) | |
+| [The manual's recipes were not safe as printed](recipes-that-were-unsafe.md) | |
 | [The trail lacked a drain after a restart, and the logs lacked `check removal`](bug-drain-after-a-restart-unaudited.md) | |
 | [Repeats by new clients do not finish a wide span delete](bug-span-delete-by-new-clients.md) | `span-delete-by-new-clients` |
 | [Spans that ended in a lost range held up its healthy neighbor](bug-span-into-a-lost-range.md) | |

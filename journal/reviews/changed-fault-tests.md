@@ -1770,4 +1770,5 @@ These await a second reader.
 | The scenario `spilled-ids`, and `seam-chaos replay` | A write with no ID that goes over HTTP is given a random one, which nobody repeats. | HTTP now refuses it otherwise. The seeded choices are the same, and the checkers still allow it once at most. |
 | `spilled-ids`, `replay`, and the tests of a salvage's and a restore's statuses | They ask about a transaction with `TransactionStatus` or `transaction`. | A question with no key is now invalid. The demands are the same. |
 | `TestOnlyLibrariesThatRepeatNoPostKeepTheirConnections`, `TestLibrariesThatRepeatAnyPostNeedARequestID` | `TestEveryLibraryKeepsItsConnection` and `TestNoWriteOverHTTPAppliesTwice` replace them. | The first demanded the bug. The second's demand now holds for every library, and for transactions too. |
+| The two tests of restores that set `request.keep` under a minute | They demand a warning, where they demanded silence. | The command now gives one. |
 | The other tests of `publicapi` | Their caller gives an ID to each write that has none. Three cases that are about writes with no ID go over gRPC. | Otherwise a mistake would be refused for the wrong reason. |
