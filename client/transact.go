@@ -27,11 +27,6 @@ func (c *Client) GoTransact(ctx context.Context, t *seampb.Txn, done func(*seamp
 	(*impl.Client)(c).GoTransact(ctx, t, done)
 }
 
-// Settle returns at once. A transaction is finished by the node that coordinates it, so a program may exit as soon as it has its answer.
-func (c *Client) Settle(ctx context.Context) error {
-	return (*impl.Client)(c).Settle(ctx)
-}
-
 // Locks lists what transactions have locked in a span, as the leaders of its ranges see it. It
 // gives at most 1,024 locks of each range.
 func (c *Client) Locks(ctx context.Context, start, end []byte) (locks []*seampb.Lock, err error) {

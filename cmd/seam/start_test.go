@@ -46,7 +46,7 @@ func TestWrongDataFolder(t *testing.T) {
 	other := localtest.Start(t, local.Config{Nodes: 1})
 	n := c.Node(0)
 	s.ok("put", "k", "safe")
-	start := []string{"start", "--data", n.Dir, "--listen", "127.0.0.1:0", "--insecure", "--witness-dir", "", "--log-level", "error"}
+	start := []string{"start", "--data", n.Dir, "--listen", "127.0.0.1:0", "--insecure", "--sync-counter-dir", "", "--log-level", "error"}
 
 	s.fails(1, "is in use", start...)
 	s.fails(1, "address already in use", "start", "--data", t.TempDir(), "--listen", n.Addr, "--insecure")

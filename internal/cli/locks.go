@@ -31,7 +31,7 @@ type lock struct {
 }
 
 func newLocks() *cobra.Command {
-	cmd := &cobra.Command{Use: "locks [KEY] [END]", Aliases: []string{"holds"}, Short: "Show the keys that transactions have locked", Long: locksHelp}
+	cmd := &cobra.Command{Use: "locks [KEY] [END]", Short: "Show the keys that transactions have locked", Long: locksHelp}
 	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
 		var start, end []byte
 		switch len(args) {

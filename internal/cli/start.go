@@ -71,11 +71,10 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 	f.BoolVar(&cfg.Insecure, "insecure", false, "run without encryption or authentication")
 	addSetFlag(cmd, &set)
 	f.StringVar(&cfg.SyncCounterDir, "sync-counter-dir", sharedMemory(), "a `DIR` in memory, by which a restarted node proves that its disk is current")
-	f.StringVar(&cfg.SyncCounterDir, "witness-dir", sharedMemory(), "the older name of --sync-counter-dir")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagRequired("listen"),
-		cmd.MarkFlagDirname("data"), cmd.MarkFlagDirname("log-dir"), cmd.MarkFlagDirname("certs"), cmd.MarkFlagDirname("sync-counter-dir"), f.MarkHidden("witness-dir")))
+		cmd.MarkFlagDirname("data"), cmd.MarkFlagDirname("log-dir"), cmd.MarkFlagDirname("certs"), cmd.MarkFlagDirname("sync-counter-dir")))
 	suggest(cmd, "log-format", "text", "json")
 	suggest(cmd, "log-level", "debug", "info", "warn", "error")
 	return cmd

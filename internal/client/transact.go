@@ -171,9 +171,6 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 // errPassedBack ends a transaction that was forwarded, with the failure of its one attempt.
 var errPassedBack = errors.New("the first sender must judge the failure")
 
-// Settle returns at once. A transaction is finished by the node that coordinates it, so a program may exit as soon as it has its answer.
-func (c *Client) Settle(ctx context.Context) error { return nil }
-
 // Locks lists what transactions have locked in a span, as the leaders of its ranges see it. It
 // gives at most 1,024 locks of each range.
 func (c *Client) Locks(ctx context.Context, start, end []byte) (locks []*seampb.Lock, err error) {

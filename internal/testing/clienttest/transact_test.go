@@ -71,7 +71,6 @@ func TestTransactionsOnACluster(t *testing.T) {
 			t.Fatalf("%s\ngot  %v, %v\nwant %v", step.txn, got, err, want)
 		}
 	}
-	check(t, c.Settle(ctx))
 	for began := time.Now(); ; time.Sleep(time.Millisecond) {
 		if holds, err := c.Locks(ctx, nil, nil); err == nil && len(holds) == 0 {
 			break
