@@ -118,6 +118,39 @@ func TestSpaceFollowsTheLoad(t *testing.T) {
 	}
 }
 
+func TestBusyLogKeepsTheFilesThatABurstOfTruncationFrees(t *testing.T) {
+	const segmentBytes = 256 << 10
+	removed := 0
+	l := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove {
+			removed++
+		}
+		return nil
+	})), "log", segmentBytes)
+	defer l.Close()
+	for second := range 120 {
+		for range 16 {
+			add(t, l, 1, segmentBytes/8)
+		}
+		if second%20 == 0 {
+			l.Range(1).Truncate(math.MaxUint64)
+		}
+		if must(t, l.Maintain()); second < 60 {
+			removed = 0
+		}
+	}
+	if removed > 0 {
+		t.Errorf("%d files were deleted under a steady load", removed)
+	}
+	l.Range(1).Truncate(math.MaxUint64)
+	for range 60 {
+		must(t, l.Maintain())
+	}
+	if l.Bytes() > 8*segmentBytes {
+		t.Errorf("it keeps %d bytes once it is idle", l.Bytes())
+	}
+}
+
 // A late Maintain sees much demand. If it filled spares for it all, the next would be later still.
 func TestLateMaintainDoesBoundedWork(t *testing.T) {
 	const segmentBytes = 1 << 20

@@ -231,6 +231,7 @@ func (l *Log) Maintain() error {
 	l.maintainMu.Lock()
 	defer l.maintainMu.Unlock()
 	l.demand.observe(l.end.Load())
+	l.noteNeed()
 	freed, err := l.compact()
 	if err != nil {
 		return fmt.Errorf("compacting raft log: %w", err)

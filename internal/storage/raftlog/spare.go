@@ -28,12 +28,28 @@ type demand struct {
 	seen uint64
 	// peak follows a rise at once, and a fall slowly.
 	peak int64
+	// needed follows the size of the segments in use likewise, up to half of Options.MaxBytes, and is 0 while the log is quiet.
+	needed int64
 	allowance
 }
 
 func (d *demand) observe(end uint64) {
 	d.peak = max(int64(end-d.seen), d.peak-d.peak/8)
 	d.seen = end
+}
+
+// neededFades is how many calls of Maintain it takes for demand.needed to fall by about two thirds.
+const neededFades = 256
+
+// noteNeed comes before segments are freed. A busy log is truncated in bursts, whenever the engine
+// has flushed. It keeps the files that a burst frees, or it would only have to fill new ones.
+func (l *Log) noteNeed() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	d := &l.demand
+	if d.needed = max(min(totalSize(l.segments), l.opts.MaxBytes/2), d.needed-d.needed/neededFades); d.peak < l.opts.SegmentBytes/4 {
+		d.needed = 0
+	}
 }
 
 // reserve is how many bytes of spares should be ready.
@@ -72,12 +88,14 @@ func (l *Log) provide(freed []*segment) error {
 	if room := l.room(); room > l.part(leastAllowed) {
 		l.allow(room)
 	}
-	reserve := min(l.reserve(), l.roomForSpares())
+	room := l.roomForSpares()
+	reserve := min(l.reserve(), room)
 	size := max(pageEnd(min(reserve/4, l.opts.SegmentBytes)), l.smallestSegment())
 
 	l.mu.Lock()
 	var surplus, recycled []*segment
-	have, most := totalSize(l.spares), max(reserve, min(maxSpareFactor*reserve, l.opts.MaxBytes-totalSize(l.segments)))
+	have, used := totalSize(l.spares), totalSize(l.segments)
+	most := max(reserve, min(maxSpareFactor*reserve+max(min(l.demand.needed-used, room-maxSpareFactor*reserve), 0), l.opts.MaxBytes-used))
 	for have > most {
 		s := l.spares[len(l.spares)-1]
 		l.spares, surplus = l.spares[:len(l.spares)-1], append(surplus, s)
