@@ -26,14 +26,15 @@ func pack(n int, key func(int) []byte) packedKeys {
 	for i := range n {
 		copy(p.at(i), key(i))
 	}
-	p.common = commonPrefix(p.at(min(1, n-1)), p.at(n-1))
+	p.common = CommonPrefix(p.at(min(1, n-1)), p.at(n-1))
 	for i := 1; i < n; i++ {
-		p.heads[i] = head(p.at(i)[len(p.common):])
+		p.heads[i] = Head(p.at(i)[len(p.common):])
 	}
 	return p
 }
 
-func commonPrefix(a, b []byte) []byte {
+// CommonPrefix returns as much of a as b begins with.
+func CommonPrefix(a, b []byte) []byte {
 	n := 0
 	for n < min(len(a), len(b)) && a[n] == b[n] {
 		n++
@@ -41,8 +42,8 @@ func commonPrefix(a, b []byte) []byte {
 	return a[:n]
 }
 
-// head returns the first eight bytes, padded with zeros. A lower head means a lower key.
-func head(key []byte) uint64 {
+// Head returns the first eight bytes, padded with zeros. A lower head means a lower key.
+func Head(key []byte) uint64 {
 	if len(key) >= 8 {
 		return binary.BigEndian.Uint64(key)
 	}
@@ -65,7 +66,7 @@ func (p *packedKeys) floor(key []byte, strict bool) int {
 	case 1:
 		return hi - 1
 	}
-	for sought := head(key[len(p.common):]); hi-lo > 1; {
+	for sought := Head(key[len(p.common):]); hi-lo > 1; {
 		mid := (lo + hi) / 2
 		before := p.heads[mid] < sought
 		if p.heads[mid] == sought {

@@ -4,13 +4,20 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // blocksPerRun is how many entries of an index follow one that has a whole key.
 const blocksPerRun = 32
+
+// prefetchedRuns is how many runs' heads are fetched from memory at once, which is all of a usual table's.
+const prefetchedRuns = 160
 
 // index finds a key's block in a table. It takes about 10 bytes for a block, a fifth of
 // what Pebble's takes.
@@ -18,11 +25,18 @@ const blocksPerRun = 32
 // An entry has the block's separator, which is at or after all of its keys and before the
 // next block's, less what that shares with the one before. Then come the block's length, and
 // the logarithm of how much older than the table it is. A run begins with its first block's offset.
+//
+// An index is seldom in the processor's cache. So a search finds its run among the heads, which lie side by side.
 type index struct {
 	entries []byte
 	runs    []uint32 // where each begins in entries
-	newest  int64    // the table's latest timestamp
+	// common begins the first separator of every run but the first, and heads has the keys.Head of what follows it in each.
+	common []byte
+	heads  []uint64
+	newest int64 // the table's latest timestamp
 }
+
+func (x *index) bytes() int { return 8*len(x.heads) + 4*len(x.runs) + len(x.common) + len(x.entries) }
 
 // indexBuilder is given a table's blocks in order. They must lie end to end.
 type indexBuilder struct {
@@ -47,6 +61,16 @@ func (b *indexBuilder) add(separator []byte, h block.Handle, newest int64) {
 	b.separator, b.blocks = append(b.separator[:0], separator...), b.blocks+1
 }
 
+func (b *indexBuilder) finish() index {
+	if last := len(b.runs) - 1; last > 0 {
+		b.common = keys.CommonPrefix(b.firstSeparator(1), b.firstSeparator(last))
+	}
+	for run := 1; run < len(b.runs); run++ {
+		b.heads = append(b.heads, keys.Head(b.firstSeparator(run)[len(b.common):]))
+	}
+	return b.index
+}
+
 // indexCursor is on one block of a table.
 type indexCursor struct {
 	separator []byte
@@ -69,10 +93,30 @@ func (x *index) firstSeparator(run int) []byte {
 
 // runOf returns the run at which a search for a key begins.
 func (x *index) runOf(key []byte) int {
-	return sort.Search(len(x.runs)-1, func(i int) bool { return bytes.Compare(x.firstSeparator(i+1), key) >= 0 })
+	if len(x.runs) <= prefetchedRuns {
+		prefetch.Whole(x.heads)
+		prefetch.Whole(x.runs)
+	}
+	switch bytes.Compare(key[:min(len(key), len(x.common))], x.common) {
+	case -1:
+		return 0
+	case 1:
+		return len(x.heads)
+	}
+	head := keys.Head(key[len(x.common):])
+	run, tied := slices.BinarySearch(x.heads, head)
+	if !tied {
+		return run
+	}
+	return run + sort.Search(len(x.heads)-run, func(i int) bool {
+		return x.heads[run+i] > head || bytes.Compare(x.firstSeparator(run+i+1), key) >= 0
+	})
 }
 
-func (c *indexCursor) beginRun(x *index, run int) { c.rest, c.inRun = x.entries[x.runs[run]:], 0 }
+func (c *indexCursor) beginRun(x *index, run int) {
+	c.rest, c.inRun = x.entries[x.runs[run]:], 0
+	prefetch.Slice(c.rest)
+}
 
 // seek moves to the first block that may have a key or a later one.
 func (c *indexCursor) seek(x *index, key []byte) bool {

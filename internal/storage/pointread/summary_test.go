@@ -40,10 +40,14 @@ func TestFilterHasItsKeysAndErrsHalfAsOftenWithEachColumn(t *testing.T) {
 
 func TestIndexFindsEachKeysBlock(t *testing.T) {
 	rnd := rand.New(rand.NewPCG(1, 2))
-	for _, n := range []int{1, blocksPerRun, blocksPerRun + 1, 1000} {
+	for shape, n := range []int{1, blocksPerRun, blocksPerRun + 1, 1000, 1000, 1000, 2 * prefetchedRuns * blocksPerRun} {
 		var separators [][]byte
-		for i := range n {
-			separators = append(separators, fmt.Appendf(nil, "key/%d/%d", rnd.IntN(n), i))
+		for i := range n { // some shapes have heads that tie, by a long middle or by zeros at their ends
+			separators = append(separators, [...][]byte{
+				fmt.Appendf(nil, "key/%d/%d", rnd.IntN(n), i),
+				fmt.Appendf(nil, "key/%d/a long middle/%d", rnd.IntN(4), i),
+				append([]byte{'k', byte(i % 3)}, make([]byte, 2*i)...),
+			}[shape%3])
 		}
 		slices.SortFunc(separators, bytes.Compare)
 		b, handles, newest := indexBuilder{index: index{newest: 1 << 60}}, []block.Handle{{}}, []int64{}
@@ -52,7 +56,10 @@ func TestIndexFindsEachKeysBlock(t *testing.T) {
 			b.add(separator, handles[i], newest[i])
 			handles = append(handles, block.Handle{Offset: handles[i].Offset + handles[i].Length + block.TrailerLen})
 		}
+		b.finish()
 		var c indexCursor
+		equal(t, c.seek(&b.index, []byte("a")) && c.Handle == handles[0], true)
+		equal(t, c.seek(&b.index, []byte("z")), false)
 		for i, separator := range separators {
 			equal(t, c.seek(&b.index, separator), true)
 			equal(t, c.Handle, handles[i])

@@ -136,19 +136,29 @@ func (t *tableFile) buildIndex(c *TablesConfig, layout *sstable.Layout, buffer *
 			offset += h.Length + block.TrailerLen
 		}
 	}
-	return b.index, nil
+	return b.finish(), nil
 }
 
 // keep moves the summary into one allocation.
 func (t *tableFile) keep(storedFilter []byte, width int, x index) {
 	t.groups = int64(storedGroups(storedFilter))
 	words := int(t.groups) * width
-	t.memory = block.Alloc(8*words+4*len(x.runs)+len(x.entries), nil)
-	memory := t.memory.BlockData() // aligned for words
-	t.filter = narrowFilter(storedFilter, unsafe.Slice((*uint64)(unsafe.Pointer(&memory[0])), words))
-	t.index = index{memory[8*words+4*len(x.runs):], unsafe.Slice((*uint32)(unsafe.Pointer(&memory[8*words])), len(x.runs)), x.newest}
-	copy(t.index.runs, x.runs)
-	copy(t.index.entries, x.entries)
+	t.memory = block.Alloc(8*words+x.bytes(), nil)
+	rest := t.memory.BlockData() // aligned for words, so the widest come first
+	t.filter = narrowFilter(storedFilter, carve[uint64](&rest, words, nil))
+	x.heads = carve(&rest, len(x.heads), x.heads)
+	x.runs = carve(&rest, len(x.runs), x.runs)
+	x.common = carve(&rest, len(x.common), x.common)
+	x.entries = carve(&rest, len(x.entries), x.entries)
+	t.index = x
+}
+
+// carve takes room for n values from the front of some memory, and copies others there.
+func carve[T any](memory *[]byte, n int, from []T) []T {
+	values := unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(*memory))), n)
+	*memory = (*memory)[uintptr(n)*unsafe.Sizeof(values[0]):]
+	copy(values, from)
+	return values
 }
 
 // hasKeys is false for a table of nothing but range deletions.
@@ -156,7 +166,7 @@ func (t *tableFile) hasKeys() bool { return t.groups > 0 }
 
 // fixedBytes is the memory that it takes whatever the width of its filter, and columnBytes what each column adds.
 func (t *tableFile) fixedBytes() int64 {
-	return fileOverhead + t.sumBytes + int64(len(t.index.entries)+4*len(t.index.runs))
+	return fileOverhead + t.sumBytes + int64(t.index.bytes())
 }
 func (t *tableFile) columnBytes() int64 { return 8 * t.groups }
 func (t *tableFile) bytes() int64       { return t.fixedBytes() + int64(t.filter.width)*t.columnBytes() }
