@@ -33,7 +33,10 @@ type Piece[V any] struct {
 }
 
 // NewMap returns a map of one piece, whose value is zero.
-func NewMap[V any]() *Map[V] { return mapOf(leavesOf([]Piece[V]{{}})) }
+func NewMap[V any]() *Map[V] { return MapOf([]Piece[V]{{}}) }
+
+// MapOf returns a map of pieces that are in order, of which the first begins the keyspace. Each ends where the next starts.
+func MapOf[V any](pieces []Piece[V]) *Map[V] { return mapOf(leavesOf(pieces)) }
 
 func mapOf[V any](leaves []*leaf[V]) *Map[V] {
 	return &Map[V]{pack(len(leaves), func(i int) []byte { return leaves[i].starts.at(0) }), leaves}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // A table's filter is a homogeneous Ribbon filter (Dillinger and Walzer, 2021). A key picks
@@ -50,14 +52,10 @@ func (f *filter) mayHave(hash uint64) bool {
 	return true
 }
 
-// touch loads what mayHave will. Several filters then miss the processor's cache together.
-func (f *filter) touch(hash uint64) uint64 {
-	if f.width == 0 {
-		return 0
-	}
+// prefetch fetches the first few columns that mayHave will look at, which nearly always settle it.
+func (f *filter) prefetch(hash uint64) {
 	start, _ := pickSlots(hash, f.starts)
-	at := int(start/groupSlots) * f.width
-	return f.words[at] ^ f.words[at+f.width]
+	prefetch.Whole(f.words[int(start/groupSlots)*f.width:][:f.width+min(f.width, 3)])
 }
 
 func storedGroups(stored []byte) int { return len(stored) / (8 * maxWidth) }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // openedPerRefresh bounds the bytes of the tables that one refresh opens, of which it reads about a fiftieth.
@@ -18,8 +20,10 @@ type listing struct {
 	listed bool
 	// A stretch begins wherever a table does.
 	stretches []stretch
-	files     map[string]*tableFile // by name
-	byID      map[tableID]*tableFile
+	// probes has the stretches' tables again, laid out for a lookup.
+	probes *keys.Map[[]probe]
+	files  map[string]*tableFile // by name
+	byID   map[tableID]*tableFile
 	// pins counts its users, of whom Tables is one while it is the latest. At 0 it is over.
 	pins atomic.Int64
 }
@@ -33,12 +37,34 @@ type stretch struct {
 
 // table is a file, the part of one that an install has left, or a span that only Pebble can read.
 type table struct {
-	filter      filter
 	file        *tableFile // nil for the last kind
 	first, last []byte     // stored keys
 	partial     bool
 	open        bool // last is the first key after it
 	rank        int
+}
+
+// A probe is all that a lookup needs of a table that lacks its key. The zero filter may have any.
+type probe struct {
+	filter
+	table *table
+}
+
+func probesOf(stretches []stretch) *keys.Map[[]probe] {
+	pieces := make([]keys.Piece[[]probe], 1, len(stretches)+1)
+	for _, s := range stretches {
+		probes := make([]probe, len(s.tables))
+		for i, t := range s.tables {
+			if probes[i].table = t; t.file != nil {
+				probes[i].filter = t.file.filter
+			}
+		}
+		if !bytes.Equal(pieces[len(pieces)-1].Start, s.start) {
+			pieces = append(pieces, keys.Piece[[]probe]{Span: keys.Span{Start: s.start}})
+		}
+		pieces[len(pieces)-1].Value = probes
+	}
+	return keys.MapOf(pieces)
 }
 
 func (t *table) endsBefore(key []byte) bool {
@@ -95,7 +121,7 @@ func (s *Tables) Refresh(db *pebble.DB) {
 			continue
 		}
 		if file.hasKeys() {
-			t.filter, next.byID[file.id] = file.filter, file
+			next.byID[file.id] = file
 			tables = append(tables, t)
 		}
 		for _, span := range file.cleared {
@@ -103,6 +129,7 @@ func (s *Tables) Refresh(db *pebble.DB) {
 		}
 	}
 	next.stretches = s.stretches(tables)
+	next.probes = probesOf(next.stretches)
 	s.replace(next)
 }
 

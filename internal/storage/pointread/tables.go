@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
@@ -99,7 +100,6 @@ type Lookup struct {
 
 	cursor     tableCursor
 	from, best []byte
-	touched    uint64
 }
 
 // Seek finds the first entry at or after the target that differs from it only in its
@@ -111,19 +111,15 @@ func (s *Tables) Seek(f *Lookup) (ts int64, ok bool) {
 		return 0, false
 	}
 	prefix := f.Target[:s.config.Options.Comparer.Split(f.Target)]
-	at := l.stretchOf(prefix)
-	if at < 0 {
-		return 0, true
-	}
-	hash := filterHash(prefix)
+	probes, hash := l.probes.At(prefix), filterHash(prefix)
 	if hash%askedSample == 0 {
-		s.sample(l.stretches[at].tables)
+		s.sample(probes)
 	}
 	f.cursor.noWait = f.NoWait
 	defer s.account(f)
 	f.from = append(f.from[:0], f.Target...)
 	for range maxDeleted {
-		ts, deleted, err := s.latest(f, l.stretches[at].tables, prefix, hash)
+		ts, deleted, err := s.latest(f, probes, prefix, hash)
 		if !deleted || err != nil {
 			return ts, err == nil
 		}
@@ -134,13 +130,12 @@ func (s *Tables) Seek(f *Lookup) (ts int64, ok bool) {
 
 // latest finds the latest entry with a prefix, from f.from on. It cannot stop at the first
 // table that has one, since a compaction may cut between two versions and move the newer down.
-func (s *Tables) latest(f *Lookup, tables []*table, prefix []byte, hash uint64) (ts int64, deleted bool, err error) {
+func (s *Tables) latest(f *Lookup, probes []probe, prefix []byte, hash uint64) (ts int64, deleted bool, err error) {
 	c := &f.cursor
-	for _, t := range tables {
-		f.touched ^= t.filter.touch(hash)
-	}
-	for _, t := range tables {
-		if !t.filter.mayHave(hash) || t.endsBefore(prefix) {
+	prefetchEach(probes, hash)
+	for i := range probes {
+		t := probes[i].table
+		if !probes[i].mayHave(hash) || t.endsBefore(prefix) {
 			continue
 		}
 		if t.file == nil {
@@ -158,11 +153,36 @@ func (s *Tables) latest(f *Lookup, tables []*table, prefix []byte, hash uint64) 
 	return ts, deleted, nil
 }
 
-func (s *Tables) sample(tables []*table) {
+func prefetchEach(probes []probe, hash uint64) {
+	for i := range probes {
+		probes[i].prefetch(hash)
+	}
+}
+
+// Prefetch has the processor load the filters that Seek will ask about some stored keys without
+// their timestamps, of which there are at most prefetch.Group. Their waits for memory then overlap.
+func (s *Tables) Prefetch(prefixes [][]byte) {
+	l := s.pin()
+	defer l.unpin()
+	if !l.listed {
+		return
+	}
+	var room [prefetch.Group][]probe
+	found := room[:len(prefixes)]
+	l.probes.AtEach(prefixes, found)
+	for _, probes := range found {
+		prefetch.Whole(probes)
+	}
+	for i, probes := range found {
+		prefetchEach(probes, filterHash(prefixes[i]))
+	}
+}
+
+func (s *Tables) sample(probes []probe) {
 	s.sampled.Add(1)
-	for _, t := range tables {
-		if t.file != nil {
-			t.file.demand.asked.Add(1)
+	for _, p := range probes {
+		if file := p.table.file; file != nil {
+			file.demand.asked.Add(1)
 		}
 	}
 }
