@@ -26,7 +26,9 @@ func TestBusyFollowerAppliesLateUnlessSomebodyWaits(t *testing.T) {
 			if follower == leader {
 				follower = cluster.stores[1]
 			}
-			follower.alwaysLate = true
+			for _, w := range follower.workers {
+				w.scheduler.late.always = true
+			}
 			cluster.run(2 * lateBy)
 			var written int64
 			leader.Submit([]*seampb.Request{cluster.plainPut("key", "v")}, responder(func(r *seampb.Response) { written = r.Timestamp }))

@@ -30,9 +30,10 @@ func (w *worker) Schedule(r *replica.Replica) {
 func (w *worker) SetTimer(a *storeenv.Alarm, at time.Duration) { w.timers.add(timer{at, a}) }
 
 func (w *worker) Post(fn func()) {
-	w.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
+	w.scheduler.deposit(func(in *inbox) { in.posts = append(in.posts, fn) })
 }
 
+func (w *worker) AwaitLog()                   { w.scheduler.awaitsLog = true }
 func (w *worker) AfterLog(fn func())          { w.logWrite.callbacks = append(w.logWrite.callbacks, fn) }
 func (w *worker) Logged(a raftgroup.Appended) { w.logWrite.appended = append(w.logWrite.appended, a) }
 func (w *worker) Scratch() *apply.Scratch     { return &w.scratch }

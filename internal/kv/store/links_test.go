@@ -90,7 +90,7 @@ func TestWhatWaitedWhileItsBootEndedIsDropped(t *testing.T) {
 	f := &wire.Frame{FromWorker: uint32(w.loop), ToWorker: uint32(w.loop), First: 1}
 	f.Add(m)
 	w.accept(&wire.Batch{From: old.ID(), FromBoot: old.Boot(), FromIncarnation: old.Incarnation(), Frames: []*wire.Frame{f}, Messages: []*wire.Message{m}})
-	w.wake()
+	w.scheduler.wake()
 	if c.run(5 * time.Millisecond); s.index.get(1).View().Term != v.Term {
 		t.Error("it was taken")
 	}

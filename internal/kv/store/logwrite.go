@@ -43,15 +43,10 @@ func (w *worker) hasLogWork() bool {
 	return len(w.logWrite.promises)+len(w.logWrite.callbacks) > 0 || !w.logBatch.Empty()
 }
 
-// beginWrite has a busy worker gather. A quiet one would only pay for the timer.
 func (w *worker) beginWrite() {
-	lw, busy := w.logWrite, w.now < w.wroteAt+gatherFrom && !w.inWave()
-	w.logWrite, w.wroteAt = w.newLogWrite(), w.now
-	w.mu.Lock()
-	if w.writing, w.gatherUntil = w.writing+1, 0; busy {
-		w.gatherUntil, w.gathered = w.now+gatherAtMost, true
-	}
-	w.mu.Unlock()
+	lw := w.logWrite
+	w.logWrite = w.newLogWrite()
+	w.scheduler.beginWrite(w.now)
 	w.store.writeLog(w.logBatch, lw.done)
 }
 
@@ -70,13 +65,7 @@ func (s *Store) endWrites() {
 	}
 	written.outbox.send(s)
 	for _, lw := range written.writes {
-		w := lw.worker
-		w.deposit(func(in *inbox) {
-			in.durable, in.posts = append(in.durable, lw), append(in.posts, lw.callbacks...)
-			if w.writing--; w.writing == 0 {
-				w.gatherUntil = 0
-			}
-		})
+		lw.worker.scheduler.endWrite(lw)
 	}
 	written.writes = written.writes[:0]
 }

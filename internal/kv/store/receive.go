@@ -34,8 +34,8 @@ func (s *Store) Receive(b *wire.Batch) {
 	}
 }
 
-// receive may return a worker whose round the caller must bring about.
-func (s *Store) receive(b *wire.Batch) (due *worker) {
+// receive may return the scheduler of a worker whose round the caller must bring about.
+func (s *Store) receive(b *wire.Batch) (due *scheduler) {
 	if s.stopped.Load() {
 		return nil
 	}
@@ -76,7 +76,7 @@ func senderOf(b *wire.Batch) raftgroup.Sender {
 }
 
 // dispatch wakes the workers that are due, but for the one that it returns.
-func (s *Store) dispatch(b *wire.Batch) (due *worker) {
+func (s *Store) dispatch(b *wire.Batch) (due *scheduler) {
 	if len(b.Frames)+len(b.Messages) > 0 {
 		for _, w := range s.workers {
 			if !w.accept(b) {
@@ -84,7 +84,7 @@ func (s *Store) dispatch(b *wire.Batch) (due *worker) {
 			} else if due != nil {
 				due.wake()
 			}
-			due = w
+			due = &w.scheduler
 		}
 	}
 	if b.ReadIndexRequest != nil {
@@ -110,7 +110,7 @@ func (w *worker) accept(b *wire.Batch) bool {
 		return false
 	}
 	from := senderOf(b)
-	return w.fill(func(in *inbox) {
+	return w.scheduler.fill(func(in *inbox) {
 		for _, f := range b.Frames {
 			if myFrame(f) && in.bytes < maxInboxBytes {
 				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from}), in.bytes+frameWeight(f)

@@ -268,7 +268,7 @@ func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 			s.withholdInherited(v.RangeState.Range)
 		}
 		w := s.workerOf(r.RangeID())
-		w.inbox.posts = append(w.inbox.posts, r.Raft().Start)
+		w.scheduler.inbox.posts = append(w.scheduler.inbox.posts, r.Raft().Start)
 	}
 	s.haltAgain(cfg.Halted)
 	return nil

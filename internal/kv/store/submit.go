@@ -113,7 +113,7 @@ func (s *Store) enqueue(calls []assignedCall) {
 		if first < 0 {
 			continue
 		}
-		w.deposit(func(in *inbox) {
+		w.scheduler.deposit(func(in *inbox) {
 			for _, c := range calls[first:] {
 				switch {
 				case !mine(c):

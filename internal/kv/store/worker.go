@@ -3,12 +3,12 @@ package store
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
@@ -26,40 +26,19 @@ const (
 // worker runs a fixed share of the store's replicas, in rounds. A round takes all
 // that has arrived, and ends with one write to the log, one to the engine, and one
 // batch for each peer. So batches grow with the load, and need no timer.
-//
-// The log's syncs set the pace. Until its last write is durable a worker lets work
-// gather, since most of that needs the log too, and small rounds cost the most.
 type worker struct {
-	store *Store
-	loop  int
-
-	mu    sync.Mutex
-	inbox inbox
-	// writing counts its writes that are not durable yet. Nothing wakes it before gatherUntil, which the
-	// end of the last of them clears.
-	writing     int
-	gatherUntil time.Duration
-	awaited     awaited
-	// woken is set from when it is until it takes the inbox.
-	woken bool
+	store     *Store
+	loop      int
+	scheduler scheduler
 	// busySince is when the current round last got anywhere, or 0.
 	busySince atomic.Int64
-	// loaded keeps readers from running its rounds.
-	loaded atomic.Bool
 
 	// The rest belongs to the round, or to whoever holds the world exclusively.
-	spare   inbox
-	now     time.Duration
-	random  *rand.Rand
-	timers  timerHeap
-	wakesAt time.Duration
-	// wroteAt is the last round that wrote to the log. gathered is set if this one has begun to gather.
-	wroteAt  time.Duration
-	gathered bool
-	// Until waveUntil, it is taken to serve only a coordinator's rounds.
-	waveUntil time.Duration
-	// awaitsLog is set from AwaitLog until all its writes are durable.
-	awaitsLog bool
+	spare     inbox
+	now       time.Duration
+	random    *rand.Rand
+	timers    timerHeap
+	wakesAt   time.Duration
 	bulk      []visit
 	scheduled []*replica.Replica
 	active    []*replica.Replica
@@ -67,7 +46,7 @@ type worker struct {
 	turns     turns
 	commits   commits
 
-	applier  applier
+	ahead    mvcc.Lookahead
 	scratch  apply.Scratch
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch
@@ -87,7 +66,8 @@ func newWorker(s *Store, loop int, seed uint64) *worker {
 	w := &worker{
 		store: s, loop: loop, now: s.runtime.Mono(), random: rand.New(rand.NewPCG(seed, 0)),
 		batch: s.env.Engine.NewBatch(), logBatch: s.env.Log.NewBatch(), collecting: map[*replica.Replica]bool{},
-		links: links{peers: map[uint64]*peerLinks{}, nextNumber: 1},
+		scheduler: scheduler{runtime: s.runtime, loop: loop, late: lateLine{always: s.alwaysLate}},
+		links:     links{peers: map[uint64]*peerLinks{}, nextNumber: 1},
 	}
 	w.logWrite = w.newLogWrite()
 	return w
@@ -122,12 +102,11 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	w.store.world.RLock()
 	defer w.store.world.RUnlock()
 	w.now = w.noteProgress()
-	w.gathered = false
 	since := w.takeInputs()
 
 	w.active, w.scheduled = w.scheduled, w.active[:0]
 	prefetch.Each(w.active, replica.PrefetchDepth, func(r **replica.Replica, depth int) {
-		if g := (*r).Raft(); g.CanApply() && (g.Leads() || !w.applier.wasBusy) { // the others have just been fetched for their calls, or apply late
+		if g := (*r).Raft(); g.CanApply() && (g.Leads() || !w.scheduler.late.wasBusy) { // the others have just been fetched for their calls, or apply late
 			(*r).Prefetch(depth)
 		}
 	}, func(r **replica.Replica) {
@@ -145,7 +124,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 		w.store.control.pressure.note(waited)
 		w.store.env.Peers.NoteRound(waited)
 	}
-	w.await()
+	w.scheduler.endRound(slices.ContainsFunc(w.links.busy, (*raftgroup.Link).AwaitsAcks))
 	steps, w.exclusive = w.exclusive, nil
 	w.wakesAt = w.nextRound()
 	return steps, w.wakesAt, nil
@@ -153,12 +132,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 
 // takeInputs returns when the first of them arrived, or 0.
 func (w *worker) takeInputs() time.Duration {
-	w.mu.Lock()
-	in := w.inbox
-	w.inbox, w.gatherUntil, w.woken = w.spare, 0, false
-	w.awaitsLog = w.awaitsLog && (w.writing > 0 || w.hasLogWork())
-	w.mu.Unlock()
-
+	in := w.scheduler.beginRound(w.spare, w.hasLogWork())
 	w.links.round++
 	w.replays.resume(w.now, w.store.Pressure())
 	for _, lw := range in.durable {
@@ -175,7 +149,7 @@ func (w *worker) takeInputs() time.Duration {
 	w.deliver(in.messages)
 	w.turns.add(w.now, in.limited)
 	in.calls = w.turns.take(w.now, in.calls)
-	w.noteWave(in.calls)
+	w.scheduler.noteCalls(in.calls, w.now)
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
 	var due [maxTimers]timer
 	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
@@ -205,15 +179,12 @@ func (w *worker) flush() {
 }
 
 func (w *worker) nextRound() time.Duration {
-	next := w.applier.nextDue(w.now + time.Hour)
+	next := w.scheduler.nextRound(w.now + time.Hour)
 	if len(w.bulk)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() || w.links.unflushed {
 		return w.now
 	}
 	if len(w.replays.line) > 0 {
 		next = min(next, max(w.now, w.replays.restUntil))
-	}
-	if w.gathered {
-		next = min(next, w.wroteAt+gatherTimeout)
 	}
 	if w.links.due != 0 {
 		next = min(next, w.links.due)
@@ -246,7 +217,7 @@ func (s *Store) runExclusively(steps []func() error) error {
 	}
 	for _, w := range s.workers {
 		if w.nextRound() < w.wakesAt {
-			s.runtime.Wake(w.loop)
+			w.scheduler.wake()
 		}
 	}
 	return nil
@@ -254,7 +225,7 @@ func (s *Store) runExclusively(steps []func() error) error {
 
 // abandon answers the calls that no replica has taken.
 func (w *worker) abandon() {
-	calls := slices.Concat(w.inbox.calls, w.inbox.limited)
+	calls := slices.Concat(w.scheduler.inbox.calls, w.scheduler.inbox.limited)
 	for _, lane := range w.turns.lanes {
 		calls = append(calls, lane.calls...)
 	}
