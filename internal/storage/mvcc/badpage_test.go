@@ -95,7 +95,7 @@ func everyRead(t *testing.T, e *Engine) map[string]string {
 				if err != nil {
 					return nil, err
 				}
-				if note(fmt.Sprint("garbage ", from, step), nil, string(g.keys)); done {
+				if note(fmt.Sprint("garbage ", from, step), nil, string(garbageKeys(g))); done {
 					return v.Tally(), nil
 				}
 			}
@@ -237,4 +237,11 @@ func TestInstallBesideABadPageKeepsTheKeysAroundIt(t *testing.T) {
 	if refused == 0 {
 		t.Error("no install met a bad page")
 	}
+}
+
+func garbageKeys(g *Garbage) (stored []byte) {
+	for i := range g.changes.List {
+		stored = append(stored, g.changes.Key(&g.changes.List[i])...)
+	}
+	return stored
 }

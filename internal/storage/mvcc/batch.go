@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
@@ -24,8 +25,8 @@ const maxIdleBatch = 2 << 20
 // writes. It is used by one goroutine; batches that are open at the same time
 // must change different keys.
 type Batch struct {
-	e *Engine
-	changes
+	e        *Engine
+	changes  buffer.Changes
 	sections []section
 	records  []byte // the sections' progress
 	cleared  []clearing
@@ -55,10 +56,10 @@ type clearing struct {
 func (e *Engine) NewBatch() *Batch { return &Batch{e: e} }
 
 // Empty reports whether Commit would do nothing.
-func (b *Batch) Empty() bool { return len(b.list)+len(b.sections) == 0 }
+func (b *Batch) Empty() bool { return len(b.changes.List)+len(b.sections) == 0 }
 
 // Large reports whether the batch had better be committed before it takes more.
-func (b *Batch) Large() bool { return b.size() > maxIdleBatch/2 }
+func (b *Batch) Large() bool { return b.changes.Size() > maxIdleBatch/2 }
 
 // Grown is the size, as an export would carry them, of all the versions and
 // records that the batch has ever been given.
@@ -71,12 +72,12 @@ func (b *Batch) Commit() error {
 	if b.Empty() {
 		return nil
 	}
-	if err := b.e.buffer(&b.changes, b.sections); err != nil {
+	if err := b.e.addToBuffer(&b.changes, b.sections); err != nil {
 		return err
 	}
 	b.announce()
 	b.noteRemovals()
-	b.reset(maxIdleBatch)
+	b.changes.Reset(maxIdleBatch)
 	clear(b.sections)
 	b.sections, b.records, b.cleared = b.sections[:0], b.records[:0], nil
 	return nil
@@ -86,7 +87,7 @@ func (b *Batch) Commit() error {
 func (b *Batch) SetProgress(t *Track, record []byte, mark uint64) {
 	prefetch.Value(t)
 	b.records = append(append(b.records, record...), 0) // so that an empty record is not nil
-	b.sections = append(b.sections, section{t, len(b.list), b.records[len(b.records)-1-len(record) : len(b.records)-1], mark})
+	b.sections = append(b.sections, section{t, len(b.changes.List), b.records[len(b.records)-1-len(record) : len(b.records)-1], mark})
 }
 
 func (b *Batch) noteRemovals() {
@@ -97,13 +98,13 @@ func (b *Batch) noteRemovals() {
 
 // announce tells the cache what was committed.
 func (b *Batch) announce() {
-	for i := range b.list {
-		c := &b.list[i]
-		stored := b.key(c)
-		if at := kindOffset(stored); c.op == opSet && at >= 0 && stored[at] == kindVersion {
+	for i := range b.changes.List {
+		c := &b.changes.List[i]
+		stored := b.changes.Key(c)
+		if at := kindOffset(stored); c.Op == buffer.Set && at >= 0 && stored[at] == kindVersion {
 			b.e.gaps.written(stored, at)
 			b.stored = appendUserKey(b.stored[:0], stored[:at])
-			b.e.cache.Committed(c.hash, b.stored, timestampOf(stored), b.value(c), c.first)
+			b.e.cache.Committed(c.Hash, b.stored, timestampOf(stored), b.changes.Value(c), c.First)
 		}
 	}
 	for _, c := range b.cleared {
@@ -113,14 +114,14 @@ func (b *Batch) announce() {
 }
 
 // SetMeta stores a value in a small keyspace apart from the versioned one.
-func (b *Batch) SetMeta(key, value []byte) { b.changeMeta(opSet, key, value) }
+func (b *Batch) SetMeta(key, value []byte) { b.changeMeta(buffer.Set, key, value) }
 
 // DeleteMeta undoes SetMeta.
-func (b *Batch) DeleteMeta(key []byte) { b.changeMeta(opDelete, key, nil) }
+func (b *Batch) DeleteMeta(key []byte) { b.changeMeta(buffer.Delete, key, nil) }
 
-func (b *Batch) changeMeta(op op, key, value []byte) {
+func (b *Batch) changeMeta(op buffer.Op, key, value []byte) {
 	b.stored = appendMetaKey(b.stored[:0], key)
-	b.add(op, pointread.Hash(b.stored), b.stored, value)
+	b.changes.Add(op, pointread.Hash(b.stored), b.stored, value)
 }
 
 // ErrOutOfOrder refuses a version that is no later than its key's newest. The cache takes
@@ -142,7 +143,7 @@ func (b *Batch) Put(key []byte, v Version) error {
 		x.latest[v.Nonce] = v.Timestamp
 	}
 	b.addEncoded(key, v.Timestamp)
-	b.list[len(b.list)-1].first = b.last.vacant
+	b.changes.List[len(b.changes.List)-1].First = b.last.vacant
 	b.last.newest, b.last.vacant = v.Timestamp, false
 	return nil
 }
@@ -155,7 +156,7 @@ func (b *Batch) Damage(key []byte, v Version) {
 
 func (b *Batch) addEncoded(key []byte, ts int64) {
 	b.stored = appendVersionKey(b.stored[:0], key, ts)
-	b.add(opSet, pointread.Hash(key), b.stored, b.encoded)
+	b.changes.Add(buffer.Set, pointread.Hash(key), b.stored, b.encoded)
 	b.grown += entrySize(len(b.stored), len(b.encoded))
 }
 
@@ -289,11 +290,11 @@ func (b *Batch) Clear(span keys.Span) error {
 		return err
 	}
 	if len(stored) > maxPointClear || unread {
-		b.add(opDeleteRange, 0, lower, upper)
+		b.changes.Add(buffer.DeleteRange, 0, lower, upper)
 	} else {
-		b.add(opCleared, 0, lower, upper) // even if there is nothing, as lookups may still find what was discarded
+		b.changes.Add(buffer.Cleared, 0, lower, upper) // even if there is nothing, as lookups may still find what was discarded
 		for _, key := range stored {
-			b.add(opDiscard, 0, key, nil)
+			b.changes.Add(buffer.Discard, 0, key, nil)
 		}
 	}
 	b.cleared = append(b.cleared, clearing{cloneSpan(span), removal{lower, upper, size}})

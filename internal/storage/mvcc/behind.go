@@ -1,21 +1,15 @@
 package mvcc
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/storage/offheap"
+	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
-const (
-	// A buffer's order is caught up, and its memory made ready, each time that it has grown by this share.
-	tendsPerBuffer = 1024
-	// So much memory is made ready at a time. A buffer that stays smaller takes only what it uses.
-	readyBytes = 4 << 20
-)
+// A buffer's order is caught up, and its memory made ready, each time that it has grown by this share.
+const tendsPerBuffer = 1024
 
 // writeBehind holds what is committed and not yet in the tables.
 //
@@ -24,18 +18,21 @@ const (
 // the buffers first and at the tables second misses nothing.
 type writeBehind struct {
 	// list is newest first, and is replaced under mu. All but the first are sealed.
-	list atomic.Pointer[[]*buffer]
+	list atomic.Pointer[[]*buffer.Buffer]
+	opts *Options
 	_    [64]byte
 
 	mu sync.Mutex
 	tracks
 	// sealed is the size of those, and written that of all that this run has buffered.
 	sealed, written int
+	// reached is how far each of those brings the tracks, oldest first.
+	reached [][]trackMark
 	// spare is the next buffer, which has its memory already. preparing is set while one is being given that.
-	spare     *buffer
+	spare     *buffer.Buffer
 	preparing bool
 	// retired buffers are in the tables, but may still be read.
-	retired []*buffer
+	retired []*buffer.Buffer
 	// tended is the size at which the filling buffer was last tended.
 	tended  int
 	tending bool
@@ -45,33 +42,33 @@ type writeBehind struct {
 	anyRetired atomic.Bool
 }
 
-func (w *writeBehind) filling() *buffer { return (*w.list.Load())[0] }
+func (w *writeBehind) filling() *buffer.Buffer { return (*w.list.Load())[0] }
 
 // bufferBytes is the size of a buffer. Commits wait once the buffers hold maxBuffered.
 func (o Options) bufferBytes() int { return int(2 * o.MemTableBytes) }
 func (o Options) maxBuffered() int { return o.bufferBytes() * 7 / 4 }
 
 // readyAhead is how far beyond a busy buffer's end its memory is ready.
-func (o Options) readyAhead() int { return max(readyBytes/2, o.bufferBytes()/16) }
+func (o Options) readyAhead() int { return o.bufferBytes() / 16 }
 
-// buffer commits changes. The sections are in order, and may leave some at the end.
-func (e *Engine) buffer(cs *changes, sections []section) error {
+// addToBuffer commits changes. The sections are in order, and may leave some at the end.
+func (e *Engine) addToBuffer(cs *buffer.Changes, sections []section) error {
 	if err := e.err(); err != nil {
 		return err
 	}
-	w, size := &e.behind, cs.size()+len(cs.list)*itemHeader+linkSize
+	w, size := &e.behind, cs.Size()+len(cs.List)*buffer.ItemHeader+linkSize
 	b := w.filling()
-	for i := range cs.list {
-		prefetch.Value(&b.slots[b.home(cs.list[i].hash)])
+	for i := range cs.List {
+		b.Prefetch(cs.List[i].Hash)
 	}
 	for i := range sections {
 		size += linkSize + sections[i].track.itemsSize(sections[i].progress)
 	}
 
 	w.mu.Lock()
-	full := !w.filling().fits(size+w.unstoredBytes, len(cs.list))
+	full := !w.filling().Fits(size+w.unstoredBytes, len(cs.List))
 	if full {
-		e.seal(size, len(cs.list))
+		w.seal(size, len(cs.List))
 	}
 	b = w.filling()
 	from := 0
@@ -79,9 +76,9 @@ func (e *Engine) buffer(cs *changes, sections []section) error {
 		w.addSection(b, cs, from, &sections[i], e.opts.maxDeferred())
 		from = sections[i].end
 	}
-	w.addChanges(b, cs, from, len(cs.list), &w.untracked)
+	w.addChanges(b, cs, from, len(cs.List), &w.untracked)
 	w.publish(b)
-	tend := b.size() >= w.tended+max(e.opts.bufferBytes()/tendsPerBuffer, 32<<10) && !w.tending
+	tend := b.Size() >= w.tended+max(e.opts.bufferBytes()/tendsPerBuffer, 32<<10) && !w.tending
 	w.tending = w.tending || tend
 	w.mu.Unlock()
 
@@ -89,7 +86,7 @@ func (e *Engine) buffer(cs *changes, sections []section) error {
 		e.flushSoon()
 	}
 	if tend {
-		e.opts.Go(e.tend)
+		e.opts.Go(w.tend)
 	}
 	if w.held.Load() > int64(e.opts.maxBuffered()) {
 		return e.flushSealed()
@@ -97,57 +94,47 @@ func (e *Engine) buffer(cs *changes, sections []section) error {
 	return nil
 }
 
-func (w *writeBehind) publish(b *buffer) {
-	w.written += int(b.next - b.end.Load())
-	b.publish()
-	w.held.Store(int64(w.sealed + b.size()))
+func (w *writeBehind) publish(b *buffer.Buffer) {
+	w.written += b.Publish()
+	w.held.Store(int64(w.sealed + b.Size()))
 }
 
 // seal begins a buffer that has room for so many bytes and items at least. The caller holds the lock.
-func (e *Engine) seal(size, items int) {
-	w := &e.behind
+func (w *writeBehind) seal(size, items int) {
 	full, next := w.filling(), w.spare
-	w.endBuffer(full)
+	reached := w.endBuffer(full)
 	w.publish(full)
-	if next != nil && next.fits(size, items) {
+	if next != nil && next.Fits(size, items) {
 		w.spare = nil
 	} else {
-		next = newBuffer(max(size, e.opts.bufferBytes()), items)
+		next = buffer.New(max(size, w.opts.bufferBytes()), items)
 	}
-	next.number, w.tended, w.sealed = full.number+1, 0, w.sealed+full.size()
+	next.Number, w.tended, w.sealed = full.Number+1, 0, w.sealed+full.Size()
 	list := *w.list.Load()
-	if full.size() == 0 {
+	if full.Size() == 0 {
 		list = list[1:]
+	} else {
+		w.reached = append(w.reached, reached)
 	}
-	w.list.Store(new(append([]*buffer{next}, list...)))
+	w.list.Store(new(append([]*buffer.Buffer{next}, list...)))
 }
 
 // tend does ahead of time what readers and writers of the filling buffer would have to.
-func (e *Engine) tend() {
-	w := &e.behind
+func (w *writeBehind) tend() {
 	w.mu.Lock()
 	b := w.filling()
-	b.pin()
-	defer b.unpin()
-	size, from := b.size(), max(b.ready, b.size())
-	needsSlots := b.ready == 0
-	if size > readyBytes/2 && b.ready < size+e.opts.readyAhead() {
-		b.ready = min((from+readyBytes*3/2)/readyBytes*readyBytes, len(b.memory))
-	}
-	to := b.ready
-	needsSpare := from < to && w.spare == nil && !w.preparing
+	b.Pin()
+	defer b.Unpin()
+	size, prefault := b.Size(), b.ReadyAhead(w.opts.readyAhead())
+	needsSpare := prefault != nil && w.spare == nil && !w.preparing
 	w.preparing = w.preparing || needsSpare
 	w.mu.Unlock()
 
 	if needsSpare {
-		e.opts.Go(e.prepareSpare)
+		w.opts.Go(w.prepareSpare)
 	}
-	b.lockOrder(b.end.Load())
-	b.order.mu.Unlock()
-	if from < to {
-		if offheap.PrefaultHuge(b.memory[from:to]); needsSlots {
-			offheap.MakeHuge(b.slots)
-		}
+	if b.Sort(); prefault != nil {
+		prefault()
 	}
 
 	w.mu.Lock()
@@ -159,11 +146,9 @@ func (e *Engine) tend() {
 }
 
 // prepareSpare makes the next buffer ready to begin. Its first commits would otherwise fault in its hash table, under the lock.
-func (e *Engine) prepareSpare() {
-	w, b := &e.behind, newBuffer(e.opts.bufferBytes(), 0)
-	b.ready = min(max(readyBytes, e.opts.readyAhead()), len(b.memory))
-	offheap.PrefaultHuge(b.slots)
-	offheap.PrefaultHuge(b.memory[:b.ready])
+func (w *writeBehind) prepareSpare() {
+	b := buffer.New(w.opts.bufferBytes(), 0)
+	b.Prefault(w.opts.readyAhead())
 	w.mu.Lock()
 	wanted := w.spare == nil
 	if w.preparing = false; wanted {
@@ -171,13 +156,13 @@ func (e *Engine) prepareSpare() {
 	}
 	w.mu.Unlock()
 	if !wanted {
-		b.release()
+		b.Release()
 	}
 }
 
 // pinAll returns a cursor on each buffer as it is now, or nil if the list has been replaced.
-func (w *writeBehind) pinAll(list *[]*buffer, upper []byte) []bufferCursor {
-	layers := make([]bufferCursor, len(*list))
+func (w *writeBehind) pinAll(list *[]*buffer.Buffer, upper []byte) []buffer.Cursor {
+	layers := make([]buffer.Cursor, len(*list))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if list != w.list.Load() {
@@ -187,33 +172,34 @@ func (w *writeBehind) pinAll(list *[]*buffer, upper []byte) []bufferCursor {
 	return layers
 }
 
-func (w *writeBehind) pinEach(layers []bufferCursor, upper []byte) {
+func (w *writeBehind) pinEach(layers []buffer.Cursor, upper []byte) {
 	for i, b := range *w.list.Load() {
-		b.pin()
-		layers[i] = b.cursor(upper)
+		b.Pin()
+		layers[i] = b.Cursor(upper)
 	}
 }
 
 // retire lets go of the oldest buffer, which the tables have.
-func (w *writeBehind) retire(b *buffer) {
+func (w *writeBehind) retire(b *buffer.Buffer) {
 	w.mu.Lock()
 	list := *w.list.Load()
 	w.list.Store(new(slices.Clone(list[:len(list)-1])))
-	w.sealed, w.retired = w.sealed-b.size(), append(w.retired, b)
-	w.held.Add(-int64(b.size()))
-	w.keep(b.reached)
+	w.sealed, w.retired = w.sealed-b.Size(), append(w.retired, b)
+	w.held.Add(-int64(b.Size()))
+	w.keep(w.reached[0])
+	w.reached = slices.Delete(w.reached, 0, 1)
 	w.flushes++
 	w.mu.Unlock()
-	b.unpin()
+	b.Unpin()
 	w.free()
 }
 
 // free makes a spare of the retired buffers that nobody reads, and gives back the rest. That is too slow for a reader to do.
 func (w *writeBehind) free() {
-	var over []*buffer
+	var over []*buffer.Buffer
 	w.mu.Lock()
-	w.retired = slices.DeleteFunc(w.retired, func(b *buffer) bool {
-		if b.pins.Load() > 0 {
+	w.retired = slices.DeleteFunc(w.retired, func(b *buffer.Buffer) bool {
+		if b.Pinned() {
 			return false
 		}
 		over = append(over, b)
@@ -222,14 +208,9 @@ func (w *writeBehind) free() {
 	w.anyRetired.Store(len(w.retired) > 0)
 	w.mu.Unlock()
 	for _, b := range over {
-		if b.size() < len(b.memory)/2 { // writes are slow
-			b.release()
-			continue
+		if spare := b.Recycle(); spare != nil {
+			w.replaceSpare(spare)
 		}
-		clear(b.slots)
-		spare := bufferIn(b.arena)
-		spare.ready = b.size()
-		w.replaceSpare(spare)
 	}
 }
 
@@ -242,26 +223,20 @@ func (e *Engine) KeptBuffers() (kept int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, b := range w.retired {
-		if b.pins.Load() > 0 {
+		if b.Pinned() {
 			kept++
 		}
 	}
 	return kept
 }
 
-func (w *writeBehind) replaceSpare(b *buffer) {
+func (w *writeBehind) replaceSpare(b *buffer.Buffer) {
 	w.mu.Lock()
 	w.spare, b = b, w.spare
 	w.mu.Unlock()
 	if b != nil {
-		b.release()
+		b.Release()
 	}
-}
-
-func (b *buffer) release() {
-	offheap.Release(b.memory)
-	offheap.Release(b.slots)
-	runtime.KeepAlive(b)
 }
 
 // bytesWritten counts all that this run has buffered.
@@ -269,4 +244,17 @@ func (w *writeBehind) bytesWritten() int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return int64(w.written)
+}
+
+// isHashed reports whether a lookup must know of a change.
+func isHashed(op buffer.Op, key []byte) bool {
+	return (op == buffer.Set || op == buffer.Delete) && key[0] == dataPrefix
+}
+
+func addItem(b *buffer.Buffer, op buffer.Op, hash uint64, key, value []byte) {
+	if isHashed(op, key) {
+		b.AddHashed(op, hash, key, value)
+	} else {
+		b.Add(op, key, value)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
 // newTablePrefix begins the names of the tables that the engine writes for an ingest, until Pebble has taken them in.
@@ -38,7 +39,7 @@ func (e *Engine) flushSoon() {
 	e.opts.Go(func() {
 		e.flusher.mu.Lock()
 		defer e.flusher.mu.Unlock()
-		_ = e.flushThrough(e.behind.filling().number - 1) // an error has failed the engine
+		_ = e.flushThrough(e.behind.filling().Number - 1) // an error has failed the engine
 	})
 }
 
@@ -49,7 +50,7 @@ func (e *Engine) flushSealed() error {
 		return e.err()
 	}
 	defer e.lockFlusher()()
-	return e.flushThrough(list[1].number)
+	return e.flushThrough(list[1].Number)
 }
 
 func (e *Engine) lockFlusher() (unlock func()) {
@@ -67,8 +68,8 @@ func (e *Engine) sealAny() {
 	w := &e.behind
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.filling().size()+w.unstoredBytes > 0 {
-		e.seal(0, 0)
+	if w.filling().Size()+w.unstoredBytes > 0 {
+		w.seal(0, 0)
 	}
 }
 
@@ -77,7 +78,7 @@ func (e *Engine) flushThrough(number uint64) error {
 	for e.err() == nil {
 		list := *e.behind.list.Load()
 		oldest := list[len(list)-1]
-		if len(list) == 1 || oldest.number > number {
+		if len(list) == 1 || oldest.Number > number {
 			break
 		}
 		e.awaitCompactions()
@@ -87,7 +88,7 @@ func (e *Engine) flushThrough(number uint64) error {
 		}
 		if e.failure.Set(err) == nil {
 			e.flusher.count.Add(1)
-			e.janitor.committed(int64(oldest.size()), e.opts.packTableBytes)
+			e.janitor.committed(int64(oldest.Size()), e.opts.packTableBytes)
 			e.behind.retire(oldest)
 		}
 		if !e.opening && e.opts.KeepFree > 0 && e.recentSublevels() >= behindSublevels { // a backlog may not wait for Tidy
@@ -99,8 +100,8 @@ func (e *Engine) flushThrough(number uint64) error {
 
 // flushBuffer may be told to write one table that encloses all others. To place any other, Pebble
 // may read the table around it. So that is how a store with a bad page goes on.
-func (e *Engine) flushBuffer(b *buffer, enclosing bool) (err error) {
-	f := &flushJob{e: e, cursor: b.cursor(nil), enclosing: enclosing, fleeting: map[string]bool{}}
+func (e *Engine) flushBuffer(b *buffer.Buffer, enclosing bool) (err error) {
+	f := &flushJob{e: e, cursor: b.Cursor(nil), enclosing: enclosing, fleeting: map[string]bool{}}
 	defer func() {
 		if err != nil {
 			f.discard()
@@ -109,7 +110,7 @@ func (e *Engine) flushBuffer(b *buffer, enclosing bool) (err error) {
 	if err := f.write(); err != nil {
 		return err
 	}
-	if err := e.ingest(f.paths, keys.Span{}, b.number+1); err != nil {
+	if err := e.ingest(f.paths, keys.Span{}, b.Number+1); err != nil {
 		return err
 	}
 	for key, set := range f.fleeting {
@@ -144,7 +145,7 @@ func (f *flusher) loadFleeting(db *pebble.DB) error {
 // flushJob writes the tables of one buffer.
 type flushJob struct {
 	e         *Engine
-	cursor    bufferCursor
+	cursor    buffer.Cursor
 	enclosing bool
 
 	paths []string
@@ -164,12 +165,12 @@ func (f *flushJob) write() error {
 		err = f.table.Delete([]byte{dataPrefix - 1}) // before every key
 	}
 	c, receipted := &f.cursor, false
-	for c.seek(nil); err == nil && (c.key != nil || !receipted); {
-		if receipted || c.key != nil && c.key[0] == dataPrefix {
-			err = f.add(c.current())
-			c.step()
+	for c.Seek(nil); err == nil && (c.Key != nil || !receipted); {
+		if receipted || c.Key != nil && c.Key[0] == dataPrefix {
+			err = f.add(c.Current())
+			c.Step()
 		} else if receipted, err = true, f.cutBefore([]byte{ingestPrefix}); err == nil {
-			err = f.e.writeIngestReceipt(f.table, c.number+1)
+			err = f.e.writeIngestReceipt(f.table, c.Number+1)
 		}
 	}
 	if err != nil {
@@ -178,28 +179,28 @@ func (f *flushJob) write() error {
 	return f.end(nil)
 }
 
-func (f *flushJob) add(it item) error {
-	key, kind := it.key(), pebble.InternalKeyKindSet
+func (f *flushJob) add(it buffer.Item) error {
+	key, kind := it.Key(), pebble.InternalKeyKindSet
 	switch {
-	case it.op() == opSet && !f.cursor.sets():
+	case it.Op() == buffer.Set && !f.cursor.Sets():
 		return nil
-	case it.op() == opSet:
-	case len(it.value()) > 0:
+	case it.Op() == buffer.Set:
+	case len(it.Value()) > 0:
 		kind = pebble.InternalKeyKindDeleteSized
 	default:
 		kind = pebble.InternalKeyKindDelete
 	}
 	if isMeta(key, Fleeting) {
-		if it.op() != opSet && !f.e.flusher.fleeting[string(key)] {
+		if it.Op() != buffer.Set && !f.e.flusher.fleeting[string(key)] {
 			return nil
 		}
-		f.fleeting[string(key)] = it.op() == opSet
+		f.fleeting[string(key)] = it.Op() == buffer.Set
 	}
 	if err := f.cutBefore(key); err != nil {
 		return err
 	}
-	f.size, f.last = f.size+int(it.size()), key
-	return f.table.Raw().Add(pebble.MakeInternalKey(key, 0, kind), it.value(), false)
+	f.size, f.last = f.size+int(it.Size()), key
+	return f.table.Raw().Add(pebble.MakeInternalKey(key, 0, kind), it.Value(), false)
 }
 
 // cutBefore begins another table if that is due: at a leap, or where the last flush did, unless that makes one far too small or large.
@@ -261,7 +262,7 @@ func (f *flushJob) begin(from []byte) (err error) {
 // end gives the table its part of the range deletions, which spare the entries beside them.
 func (f *flushJob) end(before []byte) (err error) {
 	table := f.table
-	for span := range f.cursor.clearings.ranges.Spans {
+	for span := range f.cursor.RangeDeleted().Spans {
 		if span = span.Intersect(keys.Span{Start: f.from, End: before}); !span.Empty() {
 			err = errors.Join(err, table.DeleteRange(span.Start, span.End))
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
@@ -42,7 +43,7 @@ type Tally struct {
 
 // Garbage is what one step of garbage collection found, for Engine.Collect.
 type Garbage struct {
-	changes
+	changes buffer.Changes
 	// exported is what the entries would take in an export.
 	exported int64
 	extent   removal
@@ -51,14 +52,16 @@ type Garbage struct {
 }
 
 // Len returns the number of entries to delete.
-func (g *Garbage) Len() int { return len(g.list) }
+func (g *Garbage) Len() int { return len(g.changes.List) }
 
 // discard takes a version that a newer one hides, or a deletion.
-func (g *Garbage) discard(stored []byte, valueSize int) { g.remove(opDiscard, 0, stored, valueSize) }
+func (g *Garbage) discard(stored []byte, valueSize int) {
+	g.remove(buffer.Discard, 0, stored, valueSize)
+}
 
-func (g *Garbage) remove(op op, hash uint64, stored []byte, valueSize int) {
+func (g *Garbage) remove(op buffer.Op, hash uint64, stored []byte, valueSize int) {
 	var size [binary.MaxVarintLen64]byte
-	g.add(op, hash, stored, binary.AppendUvarint(size[:0], uint64(len(stored)+valueSize)))
+	g.changes.Add(op, hash, stored, binary.AppendUvarint(size[:0], uint64(len(stored)+valueSize)))
 	g.extent.bytes += int64(len(stored) + valueSize)
 	g.exported += entrySize(len(stored), valueSize)
 }
@@ -151,7 +154,7 @@ func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *G
 		s.tally.DatedSince = Earliest(s.tally.DatedSince, e.timestamp)
 		s.tally.DatedBytes += entrySize(len(stored), size)
 	default:
-		g.remove(opDelete, entryHash(stored), stored, size)
+		g.remove(buffer.Delete, entryHash(stored), stored, size)
 	}
 	return nil
 }
@@ -174,7 +177,7 @@ func (s *gcPass) visitVersion(stored []byte, size int, tombstones Tombstones, th
 	case isDeletion && replaced > threshold:
 		s.held = append(s.held, stored...)
 	case deleted != never: // the tombstone that hides it is about to be dropped
-		g.remove(opDelete, pointread.Hash(s.key), stored, size)
+		g.remove(buffer.Delete, pointread.Hash(s.key), stored, size)
 	default:
 		g.discard(stored, size)
 	}
@@ -226,13 +229,13 @@ func (e *Engine) Collect(g *Garbage, t *Track) error {
 	if t != nil {
 		sections = []section{{track: t, end: g.Len()}}
 	}
-	err := e.buffer(&g.changes, sections)
+	err := e.addToBuffer(&g.changes, sections)
 	var key []byte
-	for i := range g.list {
-		c := &g.list[i]
-		if stored := g.key(c); c.op == opDelete && stored[kindOffset(stored)] == kindVersion {
+	for i := range g.changes.List {
+		c := &g.changes.List[i]
+		if stored := g.changes.Key(c); c.Op == buffer.Delete && stored[kindOffset(stored)] == kindVersion {
 			key = appendUserKey(key[:0], stored[:kindOffset(stored)])
-			e.cache.Forget(c.hash, key)
+			e.cache.Forget(c.Hash, key)
 		}
 	}
 	if g.deleted {

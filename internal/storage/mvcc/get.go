@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
@@ -55,9 +56,9 @@ func (f *finder) version(e *Engine, hash uint64, key []byte, at int64) (Version,
 // lookUp is seek, among all that is committed and by the cheapest way.
 func (f *finder) lookUp(e *Engine, hash uint64) (int64, error) {
 	switch ts, found := f.seekBuffers(*e.behind.list.Load(), hash); found {
-	case certain:
+	case buffer.Certain:
 		return ts, nil
-	case collected:
+	case buffer.Collected:
 		return f.seek(e)
 	}
 	ts, ok := e.tables.Seek(&f.Lookup)
@@ -105,14 +106,26 @@ func (f *finder) take(it *iterator, found bool) int64 {
 	return timestampOf(it.Key())
 }
 
+// seekBuffers is seek for what the tables may lack.
+func (f *finder) seekBuffers(buffers []*buffer.Buffer, hash uint64) (ts int64, found buffer.Finding) {
+	for i, prefix := 0, prefixLen(f.Target); i < len(buffers) && found == buffer.Unknown && buffers[i].Pin(); i++ {
+		var it buffer.Item
+		if it, found = buffers[i].Find(hash, f.Target, prefix); it != nil {
+			ts, f.Found = timestampOf(it.Key()), append(f.Found[:0], it.Value()...)
+		}
+		buffers[i].Unpin()
+	}
+	return ts, found
+}
+
 // seekChanges is seek within some changes.
-func (f *finder) seekChanges(cs *changes, hash uint64) int64 {
-	c := cs.find(hash, f.Target)
+func (f *finder) seekChanges(cs *buffer.Changes, hash uint64) int64 {
+	c := cs.Find(hash, f.Target, prefixLen(f.Target))
 	if c == nil {
 		return 0
 	}
-	f.Found = append(f.Found[:0], cs.value(c)...)
-	return timestampOf(cs.key(c))
+	f.Found = append(f.Found[:0], cs.Value(c)...)
+	return timestampOf(cs.Key(c))
 }
 
 // entryHash returns the hash by which the buffers know a stored entry.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
 // MetaWrite sets a key of the metadata, or deletes it if Value is nil. Of two
@@ -42,15 +43,15 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := b.Clear(clear); err != nil {
 		return err
 	}
-	first := len(b.list)
+	first := len(b.changes.List)
 	err := eachEntry(i.small, func(stored, value []byte) error {
-		b.add(opSet, entryHash(stored), stored, value)
+		b.changes.Add(buffer.Set, entryHash(stored), stored, value)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	slices.Reverse(b.list[first:]) // a buffer takes each key's versions oldest first
+	slices.Reverse(b.changes.List[first:]) // a buffer takes each key's versions oldest first
 	for _, m := range meta {
 		if m.Value == nil {
 			b.DeleteMeta(m.Key)
@@ -58,7 +59,7 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 			b.SetMeta(m.Key, m.Value)
 		}
 	}
-	if err := e.buffer(&b.changes, nil); err != nil {
+	if err := e.addToBuffer(&b.changes, nil); err != nil {
 		return err
 	}
 	b.noteRemovals()
@@ -70,7 +71,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	lower, upper := storedSpan(clear)
 	if e.buffersTouch(lower, upper, meta) { // they would lie over the table
 		e.sealAny()
-		if err := e.flushThrough(e.behind.filling().number - 1); err != nil {
+		if err := e.flushThrough(e.behind.filling().Number - 1); err != nil {
 			return err
 		}
 	}
@@ -102,14 +103,14 @@ func (e *Engine) buffersTouch(lower, upper []byte, meta []MetaWrite) bool {
 		spans = append(spans, keys.Span{Start: key, End: append(slices.Clip(key), 0)})
 	}
 	w.publish(w.filling())
-	layers := make([]bufferCursor, len(*w.list.Load()))
+	layers := make([]buffer.Cursor, len(*w.list.Load()))
 	w.pinEach(layers, nil)
 	w.mu.Unlock()
 	defer unpinAll(layers)
-	return slices.ContainsFunc(layers, func(c bufferCursor) bool {
+	return slices.ContainsFunc(layers, func(c buffer.Cursor) bool {
 		return slices.ContainsFunc(spans, func(span keys.Span) bool {
-			c.seek(span.Start)
-			return c.key != nil && span.Contains(c.key) || c.clearings.all.Highest(span) > 0
+			c.Seek(span.Start)
+			return c.Key != nil && span.Contains(c.Key) || c.Cleared().Highest(span) > 0
 		})
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
 // entries is an iterator, one of Pebble's, or a pointread.Merge.
@@ -24,7 +26,7 @@ type iterator struct {
 	tables       entries
 	lower, upper []byte
 	// layers is newest first, and tablesKey is nil at the tables' end.
-	layers    []bufferCursor
+	layers    []buffer.Cursor
 	tablesKey []byte
 
 	// key is nil unless it is on an entry, which is from that layer, or from the tables if there is no such layer.
@@ -35,7 +37,7 @@ type iterator struct {
 
 // iterate opens an iterator over all that is committed between two stored keys,
 // and over some further changes, which may be nil.
-func (e *Engine) iterate(lower, upper []byte, further *changes, filters ...pebble.BlockPropertyFilter) (it *iterator, err error) {
+func (e *Engine) iterate(lower, upper []byte, further *buffer.Changes, filters ...pebble.BlockPropertyFilter) (it *iterator, err error) {
 	it = &iterator{lower: lower, upper: upper}
 	// The tables must have every buffer that is gone, and nothing from after the moment.
 	for {
@@ -59,37 +61,32 @@ func (e *Engine) iterate(lower, upper []byte, further *changes, filters ...pebbl
 }
 
 // lay puts the changes that are within the bounds on top.
-func (it *iterator) lay(cs *changes) {
-	if slices.ContainsFunc(cs.list, func(c change) bool { return it.concerns(cs, &c) }) {
-		it.layers = slices.Insert(it.layers, 0, it.bufferOf(cs).cursor(it.upper))
+func (it *iterator) lay(cs *buffer.Changes) {
+	if slices.ContainsFunc(cs.List, func(c buffer.Change) bool { return it.concerns(cs, &c) }) {
+		it.layers = slices.Insert(it.layers, 0, it.bufferOf(cs).Cursor(it.upper))
 	}
 }
 
-func (it *iterator) concerns(cs *changes, c *change) bool {
-	key := cs.key(c)
-	return c.op.clears() || bytes.Compare(key, it.lower) >= 0 && bytes.Compare(key, it.upper) < 0
+func (it *iterator) concerns(cs *buffer.Changes, c *buffer.Change) bool {
+	key := cs.Key(c)
+	return c.Op.Clears() || bytes.Compare(key, it.lower) >= 0 && bytes.Compare(key, it.upper) < 0
 }
 
 // bufferOf returns a buffer with the changes that are within the bounds.
-func (it *iterator) bufferOf(cs *changes) *buffer {
-	var within []*change
+func (it *iterator) bufferOf(cs *buffer.Changes) *buffer.Buffer {
+	var within []*buffer.Change
 	size := 0
-	for i := range cs.list {
-		if c := &cs.list[i]; it.concerns(cs, c) {
-			within, size = append(within, c), size+itemHeader+int(c.keySize+c.valueSize)
+	for i := range cs.List {
+		if c := &cs.List[i]; it.concerns(cs, c) {
+			within, size = append(within, c), size+buffer.ItemHeader+len(cs.Key(c))+len(cs.Value(c))
 		}
 	}
-	b := newBuffer(size, len(within))
+	b := buffer.New(size, len(within))
 	for _, c := range within {
-		b.add(c.op, c.hash, cs.key(c), cs.value(c))
+		addItem(b, c.Op, c.Hash, cs.Key(c), cs.Value(c))
 	}
-	b.publish()
+	b.Publish()
 	return b
-}
-
-// cursor is for whoever keeps commits out meanwhile.
-func (b *buffer) cursor(upper []byte) bufferCursor {
-	return bufferCursor{buffer: b, end: b.end.Load(), clearings: b.cleared.Load(), upper: upper}
 }
 
 func (it *iterator) Close() error {
@@ -98,9 +95,9 @@ func (it *iterator) Close() error {
 	return it.pebble.Close()
 }
 
-func unpinAll(layers []bufferCursor) {
+func unpinAll(layers []buffer.Cursor) {
 	for i := range layers {
-		layers[i].unpin()
+		layers[i].Unpin()
 	}
 }
 
@@ -112,7 +109,7 @@ func (it *iterator) Key() []byte { return it.key }
 
 func (it *iterator) ValueAndErr() ([]byte, error) {
 	if it.layer < len(it.layers) {
-		return it.layers[it.layer].current().value(), nil
+		return it.layers[it.layer].Current().Value(), nil
 	}
 	return it.tables.ValueAndErr()
 }
@@ -149,7 +146,7 @@ func (it *iterator) Last() bool {
 			last = it.pebble.Key()
 		}
 		for i := range it.layers {
-			if key := it.layers[i].keyBefore(before); bytes.Compare(key, last) > 0 {
+			if key := it.layers[i].KeyBefore(before); bytes.Compare(key, last) > 0 {
 				last = key
 			}
 		}
@@ -169,7 +166,7 @@ func (it *iterator) Last() bool {
 // seekFrom moves the tables, and the layers from one on.
 func (it *iterator) seekFrom(layer int, stored []byte) {
 	for i := layer; i < len(it.layers); i++ {
-		it.layers[i].seek(stored)
+		it.layers[i].Seek(stored)
 	}
 	it.tablesMoved(bytes.Compare(stored, it.upper) < 0 && it.tables.SeekGE(stored))
 }
@@ -186,19 +183,19 @@ func (it *iterator) pickFirst() bool {
 		return false
 	}
 	for i := len(it.layers) - 1; i >= 0; i-- {
-		if key := it.layers[i].key; key != nil && (it.key == nil || bytes.Compare(key, it.key) <= 0) {
+		if key := it.layers[i].Key; key != nil && (it.key == nil || bytes.Compare(key, it.key) <= 0) {
 			it.key, it.layer = key, i
 		}
 	}
 	return it.key != nil
 }
 
-func (it *iterator) isSet() bool { return it.layer == len(it.layers) || it.layers[it.layer].sets() }
+func (it *iterator) isSet() bool { return it.layer == len(it.layers) || it.layers[it.layer].Sets() }
 
 // clearedAbove returns a newer layer that has cleared the key.
 func (it *iterator) clearedAbove() (layer int, ok bool) {
 	for i := range it.layer {
-		if marks := it.layers[i].clearings.all; len(marks) > 0 && marks.At(it.key) > 0 {
+		if marks := it.layers[i].Cleared(); len(marks) > 0 && marks.At(it.key) > 0 {
 			return i, true
 		}
 	}
@@ -208,8 +205,8 @@ func (it *iterator) clearedAbove() (layer int, ok bool) {
 // pass moves on all that are on the key.
 func (it *iterator) pass() {
 	for i := it.layer; i < len(it.layers); i++ {
-		if c := &it.layers[i]; i == it.layer || bytes.Equal(c.key, it.key) {
-			c.step()
+		if c := &it.layers[i]; i == it.layer || bytes.Equal(c.Key, it.key) {
+			c.Step()
 			it.passed++
 		}
 	}
@@ -222,7 +219,7 @@ func (it *iterator) pass() {
 func (it *iterator) settle() bool {
 	for it.pickFirst() {
 		if layer, cleared := it.clearedAbove(); cleared {
-			it.seekFrom(layer+1, it.layers[layer].clearings.all.Until(it.key))
+			it.seekFrom(layer+1, it.layers[layer].Cleared().Until(it.key))
 		} else if it.isSet() {
 			return true
 		} else {

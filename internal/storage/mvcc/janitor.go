@@ -87,7 +87,7 @@ func (e *Engine) Tidy() {
 	e.cache.Yield(e.tables.SummaryBytes())
 	e.janitor.tidy()
 	buffers := *e.behind.list.Load()
-	e.lingering.leaveBuffers(buffers[len(buffers)-1].number)
+	e.lingering.leaveBuffers(buffers[len(buffers)-1].Number)
 	e.behind.free()
 	e.recentSublevels()
 	e.gaps.tidy()

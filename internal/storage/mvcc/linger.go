@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
 // lingering is the views that may stay open for long. Each would keep whole buffers in memory for the little that it
@@ -44,7 +45,7 @@ func (l *lingering) leaveBuffers(before uint64) {
 		}
 		for ; v.it != nil && v.copied < len(v.it.layers); v.copied++ {
 			layer := len(v.it.layers) - 1 - v.copied
-			if v.it.layers[layer].number >= before {
+			if v.it.layers[layer].Number >= before {
 				break
 			}
 			v.it.copyLayer(layer)
@@ -56,26 +57,26 @@ func (l *lingering) leaveBuffers(before uint64) {
 // copyLayer replaces a layer by one that has only what is within the bounds. The iterator stays where it is.
 func (it *iterator) copyLayer(layer int) {
 	old := it.layers[layer]
-	defer old.unpin()
-	var cs changes
-	for span := range old.clearings.all.Spans {
+	defer old.Unpin()
+	var cs buffer.Changes
+	for span := range old.Cleared().Spans {
 		if span = span.Intersect(keys.Span{Start: it.lower, End: it.upper}); !span.Empty() {
-			cs.add(opCleared, 0, span.Start, span.End)
+			cs.Add(buffer.Cleared, 0, span.Start, span.End)
 		}
 	}
 	c := old
-	for c.seek(it.lower); c.key != nil; c.step() {
-		if c.sets() {
-			cs.add(opSet, entryHash(c.key), c.key, c.current().value())
+	for c.Seek(it.lower); c.Key != nil; c.Step() {
+		if c.Sets() {
+			cs.Add(buffer.Set, entryHash(c.Key), c.Key, c.Current().Value())
 		} else {
-			cs.add(opDiscard, 0, c.key, nil)
+			cs.Add(buffer.Discard, 0, c.Key, nil)
 		}
 	}
-	own := it.bufferOf(&cs).cursor(it.upper)
-	if old.key != nil {
-		own.seek(old.key)
+	own := it.bufferOf(&cs).Cursor(it.upper)
+	if old.Key != nil {
+		own.Seek(old.Key)
 	}
 	if it.layers[layer] = own; it.key != nil && it.layer == layer {
-		it.key = own.key
+		it.key = own.Key
 	}
 }

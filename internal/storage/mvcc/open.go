@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
@@ -20,7 +21,7 @@ func newEngine(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) *En
 	disk = salted
 	e := &Engine{disk: salted, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
 	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Space{KeepFree: e.keepFree, Admit: e.admitCompaction}, e.failure), make(chan struct{})
-	e.tuning = e.pebbleOptions()
+	e.tuning, e.behind.opts = e.pebbleOptions(), &e.opts
 	e.tables = pointread.NewTables(pointread.TablesConfig{
 		FS: disk, Dir: dir, EngineID: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },
 		SummaryBytes: opts.summaryBytes(),
@@ -142,7 +143,7 @@ func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *
 	if err == nil {
 		err = e.flusher.loadFleeting(e.db)
 	}
-	var first *buffer
+	var first *buffer.Buffer
 	if err == nil {
 		first, err = e.replayPacks(e.receipts.unflushed)
 	}
@@ -151,7 +152,7 @@ func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *
 		e.fs.Backoff.Allow()
 		e.cache = pointread.NewCache(e.opts.versionCacheBytes())
 		e.behind.byKey = map[string]*Track{}
-		e.behind.list.Store(&[]*buffer{first})
+		e.behind.list.Store(&[]*buffer.Buffer{first})
 		err = e.settleRecovered()
 	}
 	if err != nil {

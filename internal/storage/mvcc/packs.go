@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
 // packBytes is about the size of the largest pack.
@@ -33,8 +35,8 @@ type packs struct {
 	written, flushes, undeferredAt int64
 }
 
-func packKey(buffer, count uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{packPrefix}, buffer), count)
+func packKey(number, count uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{packPrefix}, number), count)
 }
 
 // Sync makes durable everything that was committed before the call.
@@ -52,7 +54,7 @@ func (e *Engine) hasten() (sealed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if sealed = e.unhastened() > e.opts.MemTableBytes/2; sealed {
-		e.seal(0, 0)
+		w.seal(0, 0)
 	} else {
 		w.undeferAll(w.filling())
 		w.publish(w.filling())
@@ -63,7 +65,7 @@ func (e *Engine) hasten() (sealed bool) {
 
 // unhastened is how much the filling buffer has taken since hasten. The caller holds its lock.
 func (e *Engine) unhastened() int64 {
-	return min(int64(e.behind.written)-e.packs.undeferredAt, int64(e.behind.filling().size()))
+	return min(int64(e.behind.written)-e.packs.undeferredAt, int64(e.behind.filling().Size()))
 }
 
 // quietCheckpoints is how many it would take to fill a buffer, at a rate of writes that counts as quiet.
@@ -126,23 +128,23 @@ func (e *Engine) packDue() ([]trackMark, error) {
 	defer p.mu.Unlock()
 	w.mu.Lock()
 	w.undefer(w.filling(), &w.untracked)
-	due, marks, layers := w.due, w.dueMarks, make([]bufferCursor, len(*w.list.Load()))
+	due, marks, layers := w.due, w.dueMarks, make([]buffer.Cursor, len(*w.list.Load()))
 	w.due, w.dueMarks, w.dueBytes = nil, nil, 0
 	w.pinEach(layers, nil)
 	w.mu.Unlock()
 	defer unpinAll(layers)
 
 	// A buffer that is gone is durable, and so are the earlier ones.
-	itemAt := func(at position) item {
-		if i := slices.IndexFunc(layers, func(c bufferCursor) bool { return c.number == uint64(at>>32) }); i >= 0 && at != 0 {
-			return layers[i].item(uint32(at))
+	itemAt := func(at position) buffer.Item {
+		if i := slices.IndexFunc(layers, func(c buffer.Cursor) bool { return c.Number == uint64(at>>32) }); i >= 0 && at != 0 {
+			return layers[i].Item(uint32(at))
 		}
 		return nil
 	}
 	links, total := p.links[:0], 0
 	for _, at := range due {
 		for link := itemAt(at); link != nil; link = itemAt(at) {
-			earlier, size := link.link()
+			earlier, size := readLink(link)
 			links, total, at = append(links, at), total+int(size), earlier
 		}
 	}
@@ -159,9 +161,9 @@ func (e *Engine) packDue() ([]trackMark, error) {
 	}
 	defer b.Reset()
 	for i, at := range links {
-		_, size := itemAt(at).link()
-		for it := itemAt(at)[linkSize:size]; len(it) > 0; it = it[it.size():] {
-			p.encoded = appendBytes(appendBytes(append(p.encoded, byte(it.op())), it.key()), it.value())
+		_, size := readLink(itemAt(at))
+		for it := itemAt(at)[linkSize:size]; len(it) > 0; it = it[it.Size():] {
+			p.encoded = appendBytes(appendBytes(append(p.encoded, byte(it.Op())), it.Key()), it.Value())
 		}
 		if i+1 == len(links) || links[i+1]>>32 != at>>32 || len(p.encoded) >= packBytes {
 			p.count, p.newest, p.some = p.count+1, uint64(at>>32), true
@@ -186,30 +188,30 @@ func (p *packs) dropPacks(b *pebble.Batch, before uint64) {
 }
 
 // replayPacks returns the first buffer, with what earlier runs have packed from a buffer on.
-func (e *Engine) replayPacks(from uint64) (*buffer, error) {
+func (e *Engine) replayPacks(from uint64) (*buffer.Buffer, error) {
 	var size, items int
-	number := from
-	err := e.eachPacked(from, func(buffer uint64, _ op, key, value []byte) {
-		size, items, number = size+itemHeader+len(key)+len(value), items+1, buffer+1
+	next := from
+	err := e.eachPacked(from, func(number uint64, _ buffer.Op, key, value []byte) {
+		size, items, next = size+buffer.ItemHeader+len(key)+len(value), items+1, number+1
 	})
 	if err != nil {
 		return nil, err
 	}
-	b := newBuffer(max(size, e.opts.bufferBytes()), items)
-	b.number = number
-	defer b.publish()
-	return b, e.eachPacked(from, func(buffer uint64, op op, key, value []byte) {
-		e.packs.newest, e.packs.some = buffer, true
+	b := buffer.New(max(size, e.opts.bufferBytes()), items)
+	b.Number = next
+	defer b.Publish()
+	return b, e.eachPacked(from, func(number uint64, op buffer.Op, key, value []byte) {
+		e.packs.newest, e.packs.some = number, true
 		var hash uint64
 		if isHashed(op, key) {
 			hash = entryHash(key)
 		}
-		b.add(op, hash, key, value)
+		addItem(b, op, hash, key, value)
 	})
 }
 
 // eachPacked reads the packs of 9dd52c34 too, whose keys end after the first number.
-func (e *Engine) eachPacked(from uint64, fn func(buffer uint64, op op, key, value []byte)) error {
+func (e *Engine) eachPacked(from uint64, fn func(number uint64, op buffer.Op, key, value []byte)) error {
 	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: packKey(from, 0)[:9], UpperBound: []byte{packPrefix + 1}})
 	if err != nil {
 		return err
@@ -217,7 +219,7 @@ func (e *Engine) eachPacked(from uint64, fn func(buffer uint64, op op, key, valu
 	for ok := it.First(); ok; ok = it.Next() {
 		d := decoder{rest: it.Value(), failed: len(it.Key()) < 9}
 		for d.more() && !d.failed {
-			if op, key, value := op(d.number()), d.bytes(), d.bytes(); op < opLink && len(key) > 0 && (!isHashed(op, key) || isEntry(key)) {
+			if op, key, value := buffer.Op(d.number()), d.bytes(), d.bytes(); op < buffer.Link && len(key) > 0 && (!isHashed(op, key) || isEntry(key)) {
 				fn(binary.BigEndian.Uint64(it.Key()[1:]), op, key, value)
 			} else {
 				d.fail()

@@ -34,8 +34,8 @@ func (b *Batch) Prefetch(l *Lookahead) { b.e.Prefetch(l) }
 func (b *Batch) PrefetchRecord(key []byte, id RecordID) {
 	b.stored = appendRecordKey(b.stored[:0], key, id, never)
 	hash := entryHash(b.stored)
-	for _, buffer := range *b.e.behind.list.Load() {
-		prefetch.Value(&buffer.slots[buffer.home(hash)])
+	for _, held := range *b.e.behind.list.Load() {
+		held.Prefetch(hash)
 	}
 }
 
@@ -46,7 +46,7 @@ func (l *Lookahead) Full() bool { return l.n == LookaheadKeys }
 func (e *Engine) Prefetch(l *Lookahead) {
 	for _, b := range *e.behind.list.Load() { // in case the cache lacks them
 		for _, x := range l.sought[:l.n] {
-			prefetch.Value(&b.slots[b.home(x.Hash)])
+			b.Prefetch(x.Hash)
 		}
 	}
 	e.cache.Prefetch(l.sought[:l.n])

@@ -1,6 +1,10 @@
 package mvcc
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/seamkv/seam/internal/storage/buffer"
+)
 
 // RecordID names one of a key's records. A record is a note that a write was
 // applied; it is stored with the key, and so goes wherever the key goes.
@@ -64,7 +68,7 @@ func (v *View) Records(fn func(Record) error) error {
 // name, which garbage collection may be about to delete.
 func (b *Batch) PutRecord(key []byte, id RecordID, ts int64, data []byte) {
 	b.stored = appendRecordKey(b.stored[:0], key, id, ts)
-	b.add(opSet, entryHash(b.stored), b.stored, data)
+	b.changes.Add(buffer.Set, entryHash(b.stored), b.stored, data)
 	b.grown += entrySize(len(b.stored), len(data))
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
@@ -88,19 +89,19 @@ func openView(view *enginefs.Remains, dir string, opts Options) (_ *Engine, err 
 	if err != nil {
 		return nil, openError(dir, errors.Join(err, e.CloseRemains()))
 	}
-	var first *buffer
+	var first *buffer.Buffer
 	if _, err = e.checkReceipts(); err == nil {
 		first, err = e.replayPacks(e.receipts.unflushed)
 	}
 	if err != nil && e.receipts.ingests == 0 { // nothing vouches for the tables
 		return nil, openError(dir, errors.Join(err, e.CloseRemains()))
 	} else if err != nil { // without the packs, the tables are as a crash just after their flush would have left them
-		first = newBuffer(e.opts.bufferBytes(), 0)
-		first.publish()
+		first = buffer.New(e.opts.bufferBytes(), 0)
+		first.Publish()
 	}
 	e.cache = pointread.NewCache(e.opts.versionCacheBytes())
 	e.behind.byKey = map[string]*Track{}
-	e.behind.list.Store(&[]*buffer{first})
+	e.behind.list.Store(&[]*buffer.Buffer{first})
 	e.tables.Refresh(e.db)
 	return e, nil
 }

@@ -57,7 +57,7 @@ func (v *View) ReverseScan(at int64, fn func(item *seampb.Item) (more bool)) err
 func (v *View) narrow(lower, upper []byte) {
 	v.lower, v.upper, v.it.lower, v.it.upper = lower, upper, lower, upper
 	for i := range v.it.layers {
-		v.it.layers[i].upper = upper
+		v.it.layers[i].Upper = upper
 	}
 	v.merge.SetBounds(lower, upper)
 }
@@ -66,28 +66,12 @@ func (v *View) narrow(lower, upper []byte) {
 func (v *View) back(end []byte, width int) []byte {
 	start := v.merge.Back(end, width)
 	for i := range v.it.layers {
-		start = greater(start, v.it.layers[i].back(end, width/leastWidth))
+		start = greater(start, v.it.layers[i].Back(end, width/leastWidth))
 	}
 	if at := kindOffset(start); at > 0 {
 		return append(start[:at:at], kindFirst)
 	}
 	return start
-}
-
-// back returns the key that is so many items before one, or nil.
-func (c *bufferCursor) back(key []byte, items int) []byte {
-	c.lockOrder(c.end)
-	defer c.order.mu.Unlock()
-	leaves := c.order.leaves[:c.order.leafOf(key, math.MaxUint32)+1]
-	last := leaves[len(leaves)-1]
-	items += len(last.offsets) - c.rank(last, key, math.MaxUint32)
-	for _, l := range slices.Backward(leaves) {
-		if items -= len(l.offsets); items <= 0 {
-			c.sortLeaf(l)
-			return c.item(l.offsets[-items]).key()
-		}
-	}
-	return nil
 }
 
 // A window has copies of items. Their keys and values lie end to end in data.

@@ -93,7 +93,7 @@ func (v *View) hiddenUntil(key []byte, at int64) []byte {
 	}
 	_, end := storedSpan(*t.cover[0].first)
 	for i := range v.it.layers {
-		if next := v.it.layers[i].key; next != nil {
+		if next := v.it.layers[i].Key; next != nil {
 			end = lesser(end, next)
 		}
 	}

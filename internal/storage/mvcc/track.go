@@ -3,6 +3,8 @@ package mvcc
 import (
 	"encoding/binary"
 	"sync/atomic"
+
+	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
 // Progress begins the keys of the metadata that tracks keep.
@@ -52,7 +54,9 @@ func (t *Track) Key() []byte { return t.key[1:] }
 // Kept is the mark of the latest record that is known to be durable.
 func (t *Track) Kept() uint64 { return t.kept.Load() }
 
-func (t *Track) itemsSize(record []byte) int { return linkSize + itemHeader + len(t.key) + len(record) }
+func (t *Track) itemsSize(record []byte) int {
+	return linkSize + buffer.ItemHeader + len(t.key) + len(record)
+}
 
 type trackMark struct {
 	track *Track
@@ -71,13 +75,13 @@ type section struct {
 // A position is a buffer's number and an offset in it, or 0.
 type position uint64
 
-func (b *buffer) position() position { return position(b.number<<32) | position(b.next) }
+func nextPosition(b *buffer.Buffer) position { return position(b.Number<<32) | position(b.Next()) }
 
 // A link is an item that begins some of a track's items. It has the position of the track's last, and its own size.
-const linkSize = itemHeader + 12
+const linkSize = buffer.ItemHeader + 12
 
-func (it item) link() (earlier position, size uint32) {
-	return position(binary.LittleEndian.Uint64(it.value())), binary.LittleEndian.Uint32(it.value()[8:])
+func readLink(it buffer.Item) (earlier position, size uint32) {
+	return position(binary.LittleEndian.Uint64(it.Value())), binary.LittleEndian.Uint32(it.Value()[8:])
 }
 
 // tracks is what the buffers hold that is not yet durable.
@@ -100,7 +104,7 @@ type tracks struct {
 // maxDeferred bounds what one track may leave to pack at once, when a split or a merge is waiting.
 func (o Options) maxDeferred() int { return int(o.MemTableBytes / 16) }
 
-func (ts *tracks) addSection(b *buffer, cs *changes, from int, s *section, maxDeferred int) {
+func (ts *tracks) addSection(b *buffer.Buffer, cs *buffer.Changes, from int, s *section, maxDeferred int) {
 	t := s.track
 	if !t.known {
 		ts.end(b, t.key)
@@ -123,22 +127,22 @@ func (ts *tracks) addSection(b *buffer, cs *changes, from int, s *section, maxDe
 }
 
 // addChanges adds some to a track, and reports whether they are all plain.
-func (ts *tracks) addChanges(b *buffer, cs *changes, from, to int, t *Track) (plain bool) {
+func (ts *tracks) addChanges(b *buffer.Buffer, cs *buffer.Changes, from, to int, t *Track) (plain bool) {
 	if plain = true; from == to {
 		return plain
 	}
-	list := cs.list[from:to]
+	list := cs.List[from:to]
 	for i := range list {
-		key := cs.key(&list[i])
+		key := cs.Key(&list[i])
 		if isMeta(key, Progress) {
 			ts.end(b, key)
 		}
-		plain = plain && !list[i].op.clears() && (key[0] == dataPrefix || isMeta(key, Fleeting))
+		plain = plain && !list[i].Op.Clears() && (key[0] == dataPrefix || isMeta(key, Fleeting))
 	}
 	link := t.beginLink(b)
 	for i := range list {
 		c := &list[i]
-		b.add(c.op, c.hash, cs.key(c), cs.value(c))
+		addItem(b, c.Op, c.Hash, cs.Key(c), cs.Value(c))
 	}
 	t.endLink(b, link)
 	return plain
@@ -148,32 +152,32 @@ func isMeta(stored []byte, kind byte) bool {
 	return len(stored) > 1 && stored[0] == metaPrefix && stored[1] == kind
 }
 
-func (t *Track) beginLink(b *buffer) position {
-	var value [linkSize - itemHeader]byte
+func (t *Track) beginLink(b *buffer.Buffer) position {
+	var value [linkSize - buffer.ItemHeader]byte
 	binary.LittleEndian.PutUint64(value[:], uint64(t.last))
-	link := b.position()
-	b.add(opLink, 0, nil, value[:])
+	link := nextPosition(b)
+	b.Add(buffer.Link, nil, value[:])
 	return link
 }
 
-func (t *Track) endLink(b *buffer, link position) {
-	size := b.next - uint32(link)
-	binary.LittleEndian.PutUint32(b.item(uint32(link)).value()[8:], size)
+func (t *Track) endLink(b *buffer.Buffer, link position) {
+	size := b.Next() - uint32(link)
+	binary.LittleEndian.PutUint32(b.Item(uint32(link)).Value()[8:], size)
 	t.last, t.size = link, t.size+int(size)
 }
 
 // store puts a track's record in the buffer.
-func (ts *tracks) store(b *buffer, t *Track) {
+func (ts *tracks) store(b *buffer.Buffer, t *Track) {
 	if t.unstored {
 		link := t.beginLink(b)
-		b.add(opSet, 0, t.key, t.record)
+		b.Add(buffer.Set, t.key, t.record)
 		t.endLink(b, link)
 		t.unstored, ts.unstoredBytes = false, ts.unstoredBytes-t.itemsSize(t.record)
 	}
 }
 
 // undefer has all of a track's changes packed by the next sync.
-func (ts *tracks) undefer(b *buffer, t *Track) {
+func (ts *tracks) undefer(b *buffer.Buffer, t *Track) {
 	if ts.store(b, t); t.last != 0 {
 		ts.due, ts.dueMarks = append(ts.due, t.last), append(ts.dueMarks, trackMark{t, t.mark})
 		t.last, t.size, ts.dueBytes = 0, 0, ts.dueBytes+t.size
@@ -181,7 +185,7 @@ func (ts *tracks) undefer(b *buffer, t *Track) {
 }
 
 // end comes before any other change to a track's record.
-func (ts *tracks) end(b *buffer, key []byte) {
+func (ts *tracks) end(b *buffer.Buffer, key []byte) {
 	if t := ts.byKey[string(key)]; t != nil {
 		ts.undefer(b, t)
 		delete(ts.byKey, string(key))
@@ -189,13 +193,13 @@ func (ts *tracks) end(b *buffer, key []byte) {
 	}
 }
 
-func (ts *tracks) storeAll(b *buffer) {
+func (ts *tracks) storeAll(b *buffer.Buffer) {
 	for _, t := range ts.busy {
 		ts.store(b, t)
 	}
 }
 
-func (ts *tracks) undeferAll(b *buffer) {
+func (ts *tracks) undeferAll(b *buffer.Buffer) {
 	for _, t := range ts.busy {
 		ts.undefer(b, t)
 		t.busy = false
@@ -204,15 +208,16 @@ func (ts *tracks) undeferAll(b *buffer) {
 	ts.busy = ts.busy[:0]
 }
 
-// endBuffer gives a buffer the records that go with its changes.
-func (ts *tracks) endBuffer(b *buffer) {
-	b.reached = make([]trackMark, len(ts.busy))
+// endBuffer gives a buffer the records that go with its changes, and returns how far it brings each track.
+func (ts *tracks) endBuffer(b *buffer.Buffer) []trackMark {
+	reached := make([]trackMark, len(ts.busy))
 	for i, t := range ts.busy {
 		ts.store(b, t)
-		b.reached[i], t.busy, t.size = trackMark{t, t.mark}, false, 0
+		reached[i], t.busy, t.size = trackMark{t, t.mark}, false, 0
 	}
 	clear(ts.busy)
 	ts.busy = ts.busy[:0]
+	return reached
 }
 
 func (ts *tracks) keep(marks []trackMark) {

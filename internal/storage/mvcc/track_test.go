@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
 // A trackedSpan is a model of a range. It remembers all that it stored at each of its records.
@@ -151,19 +152,19 @@ func TestIteratorAgreesWithAMap(t *testing.T) {
 	defer e.Close()
 	someKey := func() []byte { return appendVersionKey(nil, numbered("k", rnd.IntN(1+rnd.IntN(2)*4000)), 1) }
 	for round := range 150 {
-		var cs changes
+		var cs buffer.Changes
 		for n := range 200 {
 			switch key, kind := someKey(), rnd.IntN(2000); {
 			case kind < 2:
 				end := someKey()
-				cs.add(opDeleteRange, 0, key, end)
+				cs.Add(buffer.DeleteRange, 0, key, end)
 				maps.DeleteFunc(want, func(k, _ string) bool { return string(key) <= k && k < string(end) })
 			case kind < 500:
-				cs.add(opDelete, entryHash(key), key, nil)
+				cs.Add(buffer.Delete, entryHash(key), key, nil)
 				delete(want, string(key))
 			default:
 				want[string(key)] = fmt.Sprint(round, n)
-				cs.add(opSet, entryHash(key), key, []byte(want[string(key)]))
+				cs.Add(buffer.Set, entryHash(key), key, []byte(want[string(key)]))
 			}
 		}
 		lower, upper := someKey(), someKey()
@@ -172,7 +173,7 @@ func TestIteratorAgreesWithAMap(t *testing.T) {
 		}
 		within := slices.DeleteFunc(slices.Sorted(maps.Keys(want)), func(k string) bool { return k < string(lower) || k >= string(upper) })
 		uncommitted := must(e.iterate(lower, upper, &cs))
-		check(t, e.buffer(&cs, nil))
+		check(t, e.addToBuffer(&cs, nil))
 		for _, it := range []*iterator{uncommitted, must(e.iterate(lower, upper, nil))} {
 			if equal(t, it.Last(), len(within) > 0); it.Valid() {
 				equal(t, string(it.Key()), within[len(within)-1])

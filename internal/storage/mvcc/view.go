@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
@@ -65,7 +66,7 @@ func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error
 	return v, nil
 }
 
-func (e *Engine) pin(span keys.Span, tombstones Tombstones, uncommitted *changes, filters ...pebble.BlockPropertyFilter) (*View, error) {
+func (e *Engine) pin(span keys.Span, tombstones Tombstones, uncommitted *buffer.Changes, filters ...pebble.BlockPropertyFilter) (*View, error) {
 	lower, upper := storedSpan(span)
 	gaps := noGaps
 	if uncommitted == nil {

@@ -1,4 +1,4 @@
-package mvcc
+package buffer
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
 const (
@@ -52,23 +53,29 @@ func (o *order) leafOf(key []byte, offset uint32) int {
 	return sort.Search(len(o.leaves), func(i int) bool { return compareItems(o.leaves[i].key, o.leaves[i].offset, key, offset) > 0 }) - 1
 }
 
+// Sort brings the order up to date, so that readers need not.
+func (b *Buffer) Sort() {
+	b.lockOrder(b.end.Load())
+	b.order.mu.Unlock()
+}
+
 // lockOrder returns once the order has the items before end, with its lock held.
-func (b *buffer) lockOrder(end uint32) {
+func (b *Buffer) lockOrder(end uint32) {
 	o := &b.order
 	o.mu.Lock()
 	for n := 1; o.through < end; n++ {
-		it := b.item(o.through)
-		if op := it.op(); op != opLink && !op.clears() {
-			b.place(it.key(), o.through)
+		it := b.Item(o.through)
+		if op := it.Op(); op != Link && !op.Clears() {
+			b.place(it.Key(), o.through)
 		}
-		if o.through += it.size(); n%itemsAtOnce == 0 {
+		if o.through += it.Size(); n%itemsAtOnce == 0 {
 			o.mu.Unlock()
 			o.mu.Lock()
 		}
 	}
 }
 
-func (b *buffer) place(key []byte, offset uint32) {
+func (b *Buffer) place(key []byte, offset uint32) {
 	o := &b.order
 	i := o.leafOf(key, offset)
 	l := o.leaves[i]
@@ -78,16 +85,16 @@ func (b *buffer) place(key []byte, offset uint32) {
 	b.sortLeaf(l)
 	const half = leafItems / 2
 	right := &leaf{offset: l.offsets[half], sorted: half, offsets: append(make([]uint32, 0, leafItems), l.offsets[half:]...)}
-	right.key = append(right.room[:0], b.item(right.offset).key()...)
+	right.key = append(right.room[:0], b.Item(right.offset).Key()...)
 	l.offsets, l.sorted = l.offsets[:half], half
 	o.leaves = slices.Insert(o.leaves, i+1, right)
 }
 
-func (b *buffer) sortLeaf(l *leaf) {
+func (b *Buffer) sortLeaf(l *leaf) {
 	if l.sorted == len(l.offsets) {
 		return
 	}
-	compare := func(x, y uint32) int { return compareItems(b.item(x).key(), x, b.item(y).key(), y) }
+	compare := func(x, y uint32) int { return compareItems(b.Item(x).Key(), x, b.Item(y).Key(), y) }
 	added := append(b.order.scratch[:0], l.offsets[l.sorted:]...)
 	b.prefetch(l.offsets[len(l.offsets)-min(len(l.offsets), 8*len(added)):], 64)
 	slices.SortFunc(added, compare)
@@ -100,54 +107,68 @@ func (b *buffer) sortLeaf(l *leaf) {
 	l.sorted, b.order.scratch = len(l.offsets), added
 }
 
-func (b *buffer) prefetch(offsets []uint32, size int) {
+func (b *Buffer) prefetch(offsets []uint32, size int) {
 	for _, offset := range offsets {
-		it := b.item(offset)
+		it := b.Item(offset)
 		prefetch.Slice(it[:min(size, len(it))])
 	}
 }
 
-// bufferCursor walks the keys that a buffer had at one moment, and is on the latest item of each.
-type bufferCursor struct {
-	*buffer
+// Cursor walks the keys that a buffer had at one moment, and is on the latest item of each.
+type Cursor struct {
+	*Buffer
 	end       uint32
 	clearings *clearings
-	// upper is nil for no bound, and key is nil at the end.
-	upper, key []byte
+	// Upper is nil for no bound, and Key is nil at the end.
+	Upper, Key []byte
 
 	// taken is a copy of a part of the order.
 	taken   [itemsAtOnce]uint32
 	at, len int
 }
 
-func (c *bufferCursor) offset() uint32 { return c.taken[c.at] }
-func (c *bufferCursor) current() item  { return c.item(c.offset()) }
+// Cursor is for whoever keeps commits out meanwhile.
+func (b *Buffer) Cursor(upper []byte) Cursor {
+	return Cursor{Buffer: b, end: b.end.Load(), clearings: b.cleared.Load(), Upper: upper}
+}
 
-// seek moves to the first key at or after one.
-func (c *bufferCursor) seek(key []byte) {
+// Cleared marks the spans that the buffer had cleared by the cursor's moment.
+func (c *Cursor) Cleared() pointread.Marks { return c.clearings.all }
+
+// RangeDeleted leaves out those whose entries were deleted one by one.
+func (c *Cursor) RangeDeleted() pointread.Marks { return c.clearings.ranges }
+
+func (c *Cursor) offset() uint32 { return c.taken[c.at] }
+
+// Current is the item that the cursor is on.
+func (c *Cursor) Current() Item { return c.Item(c.offset()) }
+
+// Seek moves to the first key at or after one.
+func (c *Cursor) Seek(key []byte) {
 	c.take(key, math.MaxUint32)
 	c.arrive()
 }
 
-func (c *bufferCursor) step() {
-	for passed := c.key; c.key != nil && bytes.Equal(c.key, passed); c.arrive() {
+// Step moves to the next key.
+func (c *Cursor) Step() {
+	for passed := c.Key; c.Key != nil && bytes.Equal(c.Key, passed); c.arrive() {
 		if c.at++; c.at == c.len {
 			c.take(passed, 0)
 		}
 	}
 }
 
-func (c *bufferCursor) arrive() {
-	if c.key = nil; c.at < c.len {
-		if key := c.current().key(); c.upper == nil || bytes.Compare(key, c.upper) < 0 {
-			c.key = key
+func (c *Cursor) arrive() {
+	if c.Key = nil; c.at < c.len {
+		if key := c.Current().Key(); c.Upper == nil || bytes.Compare(key, c.Upper) < 0 {
+			c.Key = key
 		}
 	}
 	c.prefetch(c.taken[min(c.at+6, c.len):min(c.at+7, c.len)], 256)
 }
 
 // take copies from a place in the order on.
-func (c *bufferCursor) take(key []byte, offset uint32) {
+func (c *Cursor) take(key []byte, offset uint32) {
 	c.at, c.len = 0, 0
 	c.lockOrder(c.end)
 	defer c.order.mu.Unlock()
@@ -165,26 +186,42 @@ func (c *bufferCursor) take(key []byte, offset uint32) {
 }
 
 // rank sorts a leaf, and counts its items before a place.
-func (c *bufferCursor) rank(l *leaf, key []byte, offset uint32) int {
+func (c *Cursor) rank(l *leaf, key []byte, offset uint32) int {
 	c.sortLeaf(l)
-	return sort.Search(len(l.offsets), func(i int) bool { return compareItems(c.item(l.offsets[i]).key(), l.offsets[i], key, offset) >= 0 })
+	return sort.Search(len(l.offsets), func(i int) bool { return compareItems(c.Item(l.offsets[i]).Key(), l.offsets[i], key, offset) >= 0 })
 }
 
-// keyBefore returns the last key before one, or nil. It does not move the cursor.
-func (c *bufferCursor) keyBefore(key []byte) []byte {
+// KeyBefore returns the last key before one, or nil. It does not move the cursor.
+func (c *Cursor) KeyBefore(key []byte) []byte {
 	c.lockOrder(c.end)
 	defer c.order.mu.Unlock()
 	for _, l := range slices.Backward(c.order.leaves[:c.order.leafOf(key, math.MaxUint32)+1]) {
 		for _, offset := range slices.Backward(l.offsets[:c.rank(l, key, math.MaxUint32)]) {
 			if offset < c.end {
-				return c.item(offset).key()
+				return c.Item(offset).Key()
 			}
 		}
 	}
 	return nil
 }
 
-// sets reports whether the item gives its key a value that the buffer does not go on to clear.
-func (c *bufferCursor) sets() bool {
-	return c.current().op() == opSet && int64(c.offset()) > c.clearings.all.At(c.key)
+// Sets reports whether the item gives its key a value that the buffer does not go on to clear.
+func (c *Cursor) Sets() bool {
+	return c.Current().Op() == Set && int64(c.offset()) > c.clearings.all.At(c.Key)
+}
+
+// Back returns the key that is so many items before one, or nil.
+func (c *Cursor) Back(key []byte, items int) []byte {
+	c.lockOrder(c.end)
+	defer c.order.mu.Unlock()
+	leaves := c.order.leaves[:c.order.leafOf(key, math.MaxUint32)+1]
+	last := leaves[len(leaves)-1]
+	items += len(last.offsets) - c.rank(last, key, math.MaxUint32)
+	for _, l := range slices.Backward(leaves) {
+		if items -= len(l.offsets); items <= 0 {
+			c.sortLeaf(l)
+			return c.Item(l.offsets[-items]).Key()
+		}
+	}
+	return nil
 }
