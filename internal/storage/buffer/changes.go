@@ -25,7 +25,7 @@ type Change struct {
 type Op uint8
 
 const (
-	Set Op = iota
+	Set         Op = iota
 	Delete         // the value is empty, or has the size of the one that goes
 	DeleteRange    // the value is the end
 	// Cleared is DeleteRange for a span whose entries are then all discarded.

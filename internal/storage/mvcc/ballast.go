@@ -46,8 +46,8 @@ type ballast struct {
 	off atomic.Bool
 }
 
-func (e *Engine) ballastPath(piece int) string {
-	return e.disk.PathJoin(e.dir, fmt.Sprint(ballastPrefix, piece))
+func (s *space) ballastPath(piece int) string {
+	return s.disk.PathJoin(s.dir, fmt.Sprint(ballastPrefix, piece))
 }
 
 // DropBallast gives up, as far as the disk allows, the ballast of the engine in dir, which must not be open.
@@ -62,67 +62,67 @@ func DropBallast(disk vfs.FS, dir string) {
 
 // recallBallast counts what an earlier run has left, and gives it up if opening may need the room. It does so
 // too if the ballast can be made again, since a power cut or a copy may have left files that hold no room.
-func (e *Engine) recallBallast() {
-	if e.opts.KeepFree == 0 {
+func (s *space) recallBallast() {
+	if s.opts.KeepFree == 0 {
 		return
 	}
-	if e.lacks(1) || !e.lacks(ballastMadeAbove) {
-		DropBallast(e.disk, e.dir)
+	if s.lacks(1) || !s.lacks(ballastMadeAbove) {
+		DropBallast(s.disk, s.dir)
 	}
-	names, _ := e.disk.List(e.dir) // Pebble will meet the same error
+	names, _ := s.disk.List(s.dir) // Pebble will meet the same error
 	for _, name := range names {
 		if number, ok := strings.CutPrefix(name, ballastPrefix); ok {
 			piece, _ := strconv.Atoi(number)
-			e.room.ballast.pieces, e.room.ballast.kept = max(e.room.ballast.pieces, piece+1), true
+			s.ballast.pieces, s.ballast.kept = max(s.ballast.pieces, piece+1), true
 		}
 	}
 }
 
 // tendBallast keeps room for what the logs must be left, and for a second copy of level 0 and a few tables beneath it.
 // Pebble takes the pieces of level 0 in any order, and at worst frees no file before it has rewritten them all.
-func (e *Engine) tendBallast() {
-	if e.opts.KeepFree == 0 || e.err() != nil {
+func (s *space) tendBallast() {
+	if s.opts.KeepFree == 0 || s.e.err() != nil {
 		return
 	}
 	var bytes int64
-	if tables, level0 := e.weighTables(); tables >= min(ballastFrom, e.opts.BallastFrom) && !e.room.ballast.off.Load() {
-		rewritten := min(tables, level0+2*e.tuning.TargetFileSizes[1])
-		bytes = min(e.opts.KeepFree, e.logsShare()+2*e.Unflushed()) + max(rewritten, min(e.opts.KeepFree, tables/tablesPerBallast))
+	if tables, level0 := s.weighTables(); tables >= min(ballastFrom, s.opts.BallastFrom) && !s.ballast.off.Load() {
+		rewritten := min(tables, level0+2*s.e.tuning.TargetFileSizes[1])
+		bytes = min(s.opts.KeepFree, s.logsShare()+2*s.e.Unflushed()) + max(rewritten, min(s.opts.KeepFree, tables/tablesPerBallast))
 	}
-	e.fitBallast(bytes, e.recentSublevels() >= behindSublevels)
+	s.fitBallast(bytes, s.e.recentSublevels() >= behindSublevels)
 }
 
 // spendBallast gives it all up if a compaction has been refused, and room is still short.
-func (e *Engine) spendBallast() {
-	if b := &e.room.ballast; b.needed.Swap(false) && e.lacks(ballastGrownAbove) {
+func (s *space) spendBallast() {
+	if b := &s.ballast; b.needed.Swap(false) && s.lacks(ballastGrownAbove) {
 		b.mu.Lock()
 		b.kept, b.whole = false, false
-		e.shedBallast(0)
+		s.shedBallast(0)
 		b.mu.Unlock()
-		e.fs.Backoff.End(false)
+		s.e.fs.Backoff.End(false)
 	}
 }
 
-func (e *Engine) ballastPieceBytes(piece int) int64 {
-	return min(smallestPiece<<min(piece/2, 10), max(2*e.opts.KeepFree/ballastPieces, 1))
+func (s *space) ballastPieceBytes(piece int) int64 {
+	return min(smallestPiece<<min(piece/2, 10), max(2*s.opts.KeepFree/ballastPieces, 1))
 }
 
 // fitBallast takes no room back from the compactions that it was given to. Once they are done, it comes
 // before new data, so the disk counts as full until it is whole again. A piece that it cannot make costs only room.
-func (e *Engine) fitBallast(bytes int64, backlog bool) {
+func (s *space) fitBallast(bytes int64, backlog bool) {
 	pieces := 0
 	for ; bytes > 0; pieces++ {
-		bytes -= e.ballastPieceBytes(pieces)
+		bytes -= s.ballastPieceBytes(pieces)
 	}
-	b, above := &e.room.ballast, int64(ballastMadeAbove)
+	b, above := &s.ballast, int64(ballastMadeAbove)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if backlog && b.kept || !backlog && !b.whole && e.room.reclaiming.Load() == 0 {
+	if backlog && b.kept || !backlog && !b.whole && s.reclaiming.Load() == 0 {
 		above = ballastGrownAbove
 	}
-	for e.shedBallast(pieces); b.pieces < pieces && !e.lacks(above); b.pieces, b.kept = b.pieces+1, true {
-		if path := e.ballastPath(b.pieces); allocate(e.disk, path, e.ballastPieceBytes(b.pieces)) != nil {
-			_ = e.disk.Remove(path)
+	for s.shedBallast(pieces); b.pieces < pieces && !s.lacks(above); b.pieces, b.kept = b.pieces+1, true {
+		if path := s.ballastPath(b.pieces); allocate(s.disk, path, s.ballastPieceBytes(b.pieces)) != nil {
+			_ = s.disk.Remove(path)
 			return
 		}
 	}
@@ -130,9 +130,9 @@ func (e *Engine) fitBallast(bytes int64, backlog bool) {
 }
 
 // shedBallast leaves so many pieces at most. The caller holds the ballast's lock.
-func (e *Engine) shedBallast(pieces int) {
-	for b := &e.room.ballast; b.pieces > pieces; b.pieces-- {
-		_ = e.disk.Remove(e.ballastPath(b.pieces - 1)) // it costs only room
+func (s *space) shedBallast(pieces int) {
+	for b := &s.ballast; b.pieces > pieces; b.pieces-- {
+		_ = s.disk.Remove(s.ballastPath(b.pieces - 1)) // it costs only room
 	}
 }
 

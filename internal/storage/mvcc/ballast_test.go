@@ -67,7 +67,7 @@ func TestBacklogThatIsLargerThanTheBallastIsCompacted(t *testing.T) {
 		putLarge(t, e, 170, largeValue, ts)
 		check(t, flush(e))
 	}
-	if _, level0 := e.weighTables(); ballastBytes(disk) < level0 {
+	if _, level0 := e.space.weighTables(); ballastBytes(disk) < level0 {
 		t.Errorf("level 0 has %d bytes, and the ballast went from %d to only %d", level0, usual, ballastBytes(disk))
 	}
 	checkBacklogShrinks(t, e, disk)
@@ -77,8 +77,8 @@ func TestBacklogThatIsLargerThanTheBallastIsCompacted(t *testing.T) {
 func TestSpentBallastIsMadeAgainBeforeNewDataHasTheRoom(t *testing.T) {
 	t.Parallel()
 	e, disk := openBallasted(t, 0)
-	e.room.ballast.needed.Store(true)
-	e.spendBallast()
+	e.space.ballast.needed.Store(true)
+	e.space.spendBallast()
 	equal(t, ballastBytes(disk), 0)
 	disk.leave(smallReserve * 7 / 4)
 	if e.Tidy(); ballastBytes(disk) < 2*smallKeepFree {
@@ -105,7 +105,7 @@ func checkDeepBacklogShrinks(t *testing.T, e *Engine, disk *meteredDisk) {
 		putLarge(t, e, 80, largeValue, ts)
 		check(t, flush(e))
 	}
-	e.tendBallast()
+	e.space.tendBallast()
 	checkBacklogShrinks(t, e, disk)
 }
 
@@ -155,7 +155,7 @@ func TestBallastOutlastsARestartUnlessItsRoomIsNeeded(t *testing.T) {
 			check(t, flush(e))
 			e.Tidy()
 		}
-		if _, err := disk.Stat(e.ballastPath(0)); (err == nil) != step.holds {
+		if _, err := disk.Stat(e.space.ballastPath(0)); (err == nil) != step.holds {
 			t.Errorf("%+v: its ballast: %v", step, err)
 		}
 		check(t, e.Close())
@@ -170,13 +170,13 @@ func TestBallastThatHoldsNoRoomIsMadeAgain(t *testing.T) {
 	putLarge(t, e, 50, largeValue, 1)
 	check(t, flush(e))
 	e.Tidy()
-	check(t, errors.Join(e.Close(), disk.Remove(e.ballastPath(0)), must(disk.Create(e.ballastPath(1), vfs.WriteCategoryUnspecified)).Close()))
+	check(t, errors.Join(e.Close(), disk.Remove(e.space.ballastPath(0)), must(disk.Create(e.space.ballastPath(1), vfs.WriteCategoryUnspecified)).Close()))
 
 	e = must(Open(disk, "db", options))
 	defer func() { check(t, e.Close()) }()
 	e.Tidy()
 	for piece := range ballastPieces {
-		if info, err := disk.Stat(e.ballastPath(piece)); err != nil || info.Size() != e.ballastPieceBytes(piece) {
+		if info, err := disk.Stat(e.space.ballastPath(piece)); err != nil || info.Size() != e.space.ballastPieceBytes(piece) {
 			t.Errorf("piece %d holds no room: %v", piece, err)
 		}
 	}

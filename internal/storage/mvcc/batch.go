@@ -92,7 +92,7 @@ func (b *Batch) SetProgress(t *Track, record []byte, mark uint64) {
 
 func (b *Batch) noteRemovals() {
 	for _, c := range b.cleared {
-		b.e.deleted.add(c.removal)
+		b.e.space.deleted.add(c.removal)
 	}
 }
 

@@ -1,12 +1,3 @@
-// Package mvcc stores the versions of keys on Pebble. It knows nothing of
-// ranges: callers name spans, and keep each span's Tombstones themselves.
-//
-// A Batch writes, Engine.Get reads one key, and a View pins a span to scan,
-// export it or collect its garbage. An Import receives an export, and Engine.Install puts it
-// in place of whatever was there.
-//
-// Commits wait in large buffers, which go straight to tables (behind.go). Most are logged
-// nowhere, since the Raft log can repeat them (track.go). The rest become durable in order.
 package mvcc
 
 import (
@@ -101,14 +92,9 @@ type Engine struct {
 	lookups, directReads atomic.Int64
 
 	// Upkeep.
-	removed, deleted removals
-	janitor          janitor
-	lingering        lingering
-	room             space
-	// recalled is set once the removals of earlier runs have been added.
-	recalled atomic.Bool
-	// openedAt is Pebble's sequence number at which this run began.
-	openedAt   uint64
+	janitor    janitor
+	lingering  lingering
+	space      space
 	prefaulted sync.Once
 	// writtenAtReclaim is how much had been written at the last Reclaim.
 	writtenAtReclaim atomic.Int64

@@ -92,7 +92,7 @@ func (e *Engine) flushThrough(number uint64) error {
 			e.behind.retire(oldest)
 		}
 		if !e.opening && e.opts.KeepFree > 0 && e.recentSublevels() >= behindSublevels { // a backlog may not wait for Tidy
-			e.tendBallast()
+			e.space.tendBallast()
 		}
 	}
 	return e.err()

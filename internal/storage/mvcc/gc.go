@@ -239,9 +239,9 @@ func (e *Engine) Collect(g *Garbage, t *Track) error {
 		}
 	}
 	if g.deleted {
-		e.deleted.add(g.extent)
+		e.space.deleted.add(g.extent)
 	} else {
-		e.removed.add(g.extent)
+		e.space.removed.add(g.extent)
 	}
 	return err
 }

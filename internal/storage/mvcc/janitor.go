@@ -78,10 +78,7 @@ func (j *janitor) tidy() {
 // the last call, and lets a failed compaction try again. Call it about once a second,
 // away from requests: it may take a while.
 func (e *Engine) Tidy() {
-	if e.tendBallast(); e.room.reclaiming.Load() > 0 { // Reclaim may be waiting behind a compaction that is refused
-		e.spendBallast()
-	}
-	e.cutRefused()
+	e.space.tidy()
 	e.fs.Backoff.End(false)
 	e.tables.Refresh(e.db)
 	e.cache.Yield(e.tables.SummaryBytes())

@@ -20,7 +20,8 @@ func newEngine(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) *En
 	salted := &enginefs.Salted{FS: disk, EngineID: key}
 	disk = salted
 	e := &Engine{disk: salted, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
-	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Space{KeepFree: e.keepFree, Admit: e.admitCompaction}, e.failure), make(chan struct{})
+	e.space = space{e: e, opts: &e.opts, disk: disk, dir: dir}
+	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Space{KeepFree: e.space.keepFree, Admit: e.space.admitCompaction}, e.failure), make(chan struct{})
 	e.tuning, e.behind.opts = e.pebbleOptions(), &e.opts
 	e.tables = pointread.NewTables(pointread.TablesConfig{
 		FS: disk, Dir: dir, EngineID: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },
@@ -110,7 +111,7 @@ func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *
 	if opts.replaying {
 		e.unwedger.attach(e.tuning)
 	}
-	e.recallBallast()
+	e.space.recallBallast()
 	// Pebble writes a new manifest as it opens, under which a log that is only mislaid would be obsolete. So the proof comes first.
 	if err = enginefs.SyncRecoverable(disk, dir); err == nil && opts.Vouched > 0 {
 		_, err = prove(disk, dir, key, opts)
@@ -259,7 +260,7 @@ func (e *Engine) settleRecovered() error {
 	e.opening = false
 	for _, level := range e.db.DebugCurrentVersion().Levels {
 		for t := range level.All() {
-			e.openedAt = max(e.openedAt, uint64(t.LargestSeqNum)+1)
+			e.space.openedAt = max(e.space.openedAt, uint64(t.LargestSeqNum)+1)
 		}
 	}
 	return err

@@ -184,9 +184,9 @@ func cutUnderAClear(t *testing.T, e *Engine, begin func()) {
 	}
 	b := e.NewBatch()
 	check(t, errors.Join(b.Clear(span("l", "n")), b.Commit(), e.Sync()))
-	e.room.refused.Store(&removal{upper: []byte{0xff}})
+	e.space.refused.Store(&removal{upper: []byte{0xff}})
 	begin()
-	equal(t, e.cutRefused(), true)
+	equal(t, e.space.cutRefused(), true)
 	check(t, e.Sync())
 }
 

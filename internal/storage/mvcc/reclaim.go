@@ -82,50 +82,56 @@ func (rs *removals) take(enough, written, quiet int64, waits int) []removal {
 // there by itself, and at less cost, since a compaction by hand first forces a flush. But
 // nothing is written where data was deleted, so Pebble might never get there.
 func (e *Engine) Reclaim(ctx context.Context) error {
-	e.spendBallast()
+	e.space.spendBallast()
 	e.prepareMemory()
-	written, memTable := e.behind.bytesWritten(), e.opts.MemTableBytes
+	written := e.behind.bytesWritten()
 	if err := e.shedPacks(ctx, written); err != nil {
 		return err
 	}
-	if err := e.recallRemovals(); err != nil {
+	return e.space.reclaim(ctx, written)
+}
+
+// reclaim is told how much the engine has been given in this run.
+func (s *space) reclaim(ctx context.Context, written int64) error {
+	memTable := s.opts.MemTableBytes
+	if err := s.recallRemovals(); err != nil {
 		return err
 	}
-	m := e.db.Metrics()
-	pressed := e.lacks(pressedBelow)
+	m := s.e.db.Metrics()
+	pressed := s.lacks(pressedBelow)
 	compact := func(rs *removals, share int64, waits int) error {
 		enough := max(m.Total().TablesSize/share, memTable/256)
 		if pressed {
 			enough, share, waits = memTable/256, pressedWorthCompacting, 0
 		}
-		return e.compact(ctx, rs, rs.take(enough, written, memTable/8, waits), share)
+		return s.compact(ctx, rs, rs.take(enough, written, memTable/8, waits), share)
 	}
-	return errors.Join(compact(&e.deleted, deletedWorthCompacting, deletedWaits), compact(&e.removed, worthCompacting, math.MaxInt))
+	return errors.Join(compact(&s.deleted, deletedWorthCompacting, deletedWaits), compact(&s.removed, worthCompacting, math.MaxInt))
 }
 
 // recallRemovals finds what earlier runs deleted and did not compact. The deletions are still in the
 // tables, and Pebble estimates how much each table's would free. It acts once, when Pebble has measured them all.
-func (e *Engine) recallRemovals() error {
-	if e.recalled.Load() {
+func (s *space) recallRemovals() error {
+	if s.recalled.Load() {
 		return nil
 	}
-	levels, err := e.db.SSTables()
+	levels, err := s.e.db.SSTables()
 	if err != nil {
 		return err
 	}
 	var found []removal
 	for _, t := range slices.Concat(levels...) {
 		switch freed := t.TableStats.PointDeletionsBytesEstimate + t.TableStats.RangeDeletionsBytesEstimate; {
-		case uint64(t.SmallestSeqNum) >= e.openedAt:
+		case uint64(t.SmallestSeqNum) >= s.openedAt:
 		case t.TableStats.NumEntries == 0: // not measured yet
 			return nil
 		case freed > 0:
 			found = append(found, removal{bytes.Clone(t.Smallest.UserKey), append(bytes.Clone(t.Largest.UserKey), 0), int64(freed)})
 		}
 	}
-	if !e.recalled.Swap(true) {
+	if !s.recalled.Swap(true) {
 		for _, r := range found {
-			e.deleted.add(r)
+			s.deleted.add(r)
 		}
 	}
 	return nil
@@ -133,14 +139,14 @@ func (e *Engine) recallRemovals() error {
 
 // compact puts back the removals that are less than one part in share of their spans, and
 // what is left of those that fail. The others may yet make room for these.
-func (e *Engine) compact(ctx context.Context, rs *removals, taken []removal, share int64) (first error) {
+func (s *space) compact(ctx context.Context, rs *removals, taken []removal, share int64) (first error) {
 	if len(taken) > 0 {
-		first = e.flush() // for the deletions
+		first = s.e.flush() // for the deletions
 	}
 	for _, r := range taken {
-		onDisk, err := e.db.EstimateDiskUsage(r.lower, r.upper)
+		onDisk, err := s.e.db.EstimateDiskUsage(r.lower, r.upper)
 		if err == nil && r.bytes >= int64(onDisk)/share {
-			if r, err = e.compactInPieces(ctx, r); err == nil {
+			if r, err = s.compactInPieces(ctx, r); err == nil {
 				continue
 			}
 		}

@@ -18,7 +18,7 @@ func TestBacklogIsCompactedWithoutBallast(t *testing.T) {
 	e, disk := openLeaving(t, 0)
 	buildBacklog(t, e)
 	disk.leave(0)
-	e.room.ballast.off.Store(false)
+	e.space.ballast.off.Store(false)
 	disk.stuck.Store(false)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // with room for it, it takes a tenth of that
 	defer cancel()

@@ -113,7 +113,7 @@ func openFilled(t *testing.T, free int64, options Options, ballasted bool) (*Eng
 	disk := &meteredDisk{FS: vfs.NewMem()}
 	disk.size.Store(1 << 40)
 	e := must(Open(disk, "db", options))
-	e.room.ballast.off.Store(!ballasted)
+	e.space.ballast.off.Store(!ballasted)
 	var tidier sync.WaitGroup
 	tidier.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
@@ -133,7 +133,7 @@ func openFilled(t *testing.T, free int64, options Options, ballasted bool) (*Eng
 	}
 	putLargePausing(t, e, 1, largeValue, 1, settle)
 	settle()
-	e.tendBallast()
+	e.space.tendBallast()
 	e.janitor.release()
 	e.db.TestOnlyWaitForCleaning()
 	disk.leave(free)

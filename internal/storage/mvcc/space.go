@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
@@ -34,7 +35,20 @@ const piecesPerRoom, pieceMemTables = 8, 8
 
 var errTablesHeld = errors.New("mvcc: replaced tables are still being read")
 
+// space manages the engine's part of the disk: what compactions may take, the ballast, and the room that deletions free (reclaim.go).
 type space struct {
+	e    *Engine
+	opts *Options
+	disk vfs.FS
+	dir  string
+
+	// removed has the old versions that were collected, and deleted has the data that users deleted.
+	removed, deleted removals
+	// recalled is set once the removals of earlier runs have been added.
+	recalled atomic.Bool
+	// openedAt is Pebble's sequence number at which this run began.
+	openedAt uint64
+
 	reclaiming atomic.Int32
 	// refused is the span of the last compaction that found no room.
 	refused atomic.Pointer[removal]
@@ -43,12 +57,19 @@ type space struct {
 	ballast ballast
 }
 
-func (e *Engine) weighTables() (all, level0 int64) {
-	levels := &e.db.DebugCurrentVersion().Levels
+func (s *space) tidy() {
+	if s.tendBallast(); s.reclaiming.Load() > 0 { // Reclaim may be waiting behind a compaction that is refused
+		s.spendBallast()
+	}
+	s.cutRefused()
+}
+
+func (s *space) weighTables() (all, level0 int64) {
+	levels := &s.e.db.DebugCurrentVersion().Levels
 	for _, level := range levels {
 		all += int64(level.AggregateSize())
 	}
-	e.room.tables.Store(all)
+	s.tables.Store(all)
 	return all, int64(levels[0].AggregateSize())
 }
 
@@ -56,63 +77,63 @@ func (e *Engine) weighTables() (all, level0 int64) {
 const leastLogsShare = 8 << 20
 
 // logsShare is Options.KeepFree for a large store. A small one leaves less, so that a ballast of about its own size can cover it.
-func (e *Engine) logsShare() int64 {
-	tables := e.room.tables.Load()
-	if tables == 0 || tables >= e.opts.BallastFrom { // it may not have been weighed yet
-		return e.opts.KeepFree
+func (s *space) logsShare() int64 {
+	tables := s.tables.Load()
+	if tables == 0 || tables >= s.opts.BallastFrom { // it may not have been weighed yet
+		return s.opts.KeepFree
 	}
-	return min(e.opts.KeepFree, max(leastLogsShare, int64(float64(e.opts.KeepFree)*float64(tables)/float64(e.opts.BallastFrom))))
+	return min(s.opts.KeepFree, max(leastLogsShare, int64(float64(s.opts.KeepFree)*float64(tables)/float64(s.opts.BallastFrom))))
 }
 
 // keepFree is less while Reclaim works, or a disk that deletes have filled further could never
 // be emptied; and while level 0 is so deep that deletes are refused. The memtables must still fit.
-func (e *Engine) keepFree() int64 {
-	if e.room.reclaiming.Load() > 0 || e.lastSublevels.Load() >= stallSublevels/2 {
-		return min(e.opts.KeepFree, e.logsShare()/3+e.Unflushed())
+func (s *space) keepFree() int64 {
+	if s.reclaiming.Load() > 0 || s.e.lastSublevels.Load() >= stallSublevels/2 {
+		return min(s.opts.KeepFree, s.logsShare()/3+s.e.Unflushed())
 	}
-	return min(e.opts.KeepFree, e.logsShare()+e.Unflushed())
+	return min(s.opts.KeepFree, s.logsShare()+s.e.Unflushed())
 }
 
-func (e *Engine) lacks(multiple int64) bool {
-	return e.opts.KeepFree > 0 && !enginefs.HasRoom(e.disk, e.dir, multiple*e.opts.KeepFree)
+func (s *space) lacks(multiple int64) bool {
+	return s.opts.KeepFree > 0 && !enginefs.HasRoom(s.disk, s.dir, multiple*s.opts.KeepFree)
 }
 
 // admitCompaction returns errTablesHeld if the disk would fill with tables that only wait to
 // be deleted. But level 0 must be compacted in time whoever reads, or writes would stall.
-func (e *Engine) admitCompaction() error {
-	if !e.lacks(tightBelow) {
+func (s *space) admitCompaction() error {
+	if !s.lacks(tightBelow) {
 		return nil
 	}
-	db := e.janitor.release()
+	db := s.e.janitor.release()
 	if db == nil { // it is opening or closing
 		return nil
 	}
-	e.tables.Refresh(db)
-	if e.lacks(pressedBelow) && e.sublevels() < behindSublevels && db.Metrics().Table.ZombieSize > uint64(e.opts.MemTableBytes) {
+	s.e.tables.Refresh(db)
+	if s.lacks(pressedBelow) && s.e.sublevels() < behindSublevels && db.Metrics().Table.ZombieSize > uint64(s.opts.MemTableBytes) {
 		return errTablesHeld
 	}
 	return nil
 }
 
 // compactInPieces returns what is left of the removal if it fails, or must wait.
-func (e *Engine) compactInPieces(ctx context.Context, r removal) (removal, error) {
-	e.room.reclaiming.Add(1)
-	defer e.room.reclaiming.Add(-1)
-	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(r.lower, r.upper))
+func (s *space) compactInPieces(ctx context.Context, r removal) (removal, error) {
+	s.reclaiming.Add(1)
+	defer s.reclaiming.Add(-1)
+	levels, err := s.e.db.SSTables(pebble.WithKeyRangeFilter(r.lower, r.upper))
 	if err != nil {
 		return r, err
 	}
 	tables := slices.Concat(levels...)
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
 	for {
-		budget, last := e.pieceBytes(), r.upper
+		budget, last := s.pieceBytes(), r.upper
 		for ; len(tables) > 0 && bytes.Equal(last, r.upper); tables = tables[1:] {
 			end := tables[0].Largest.UserKey
 			if budget -= int64(tables[0].Size); budget <= 0 && bytes.Compare(r.lower, end) < 0 && bytes.Compare(end, r.upper) < 0 {
 				last = end
 			}
 		}
-		if err := e.compactPiece(ctx, r.lower, last); err != nil {
+		if err := s.compactPiece(ctx, r.lower, last); err != nil {
 			return r, err
 		}
 		if r.lower = append(bytes.Clone(last), 0); bytes.Compare(r.lower, r.upper) >= 0 {
@@ -121,26 +142,26 @@ func (e *Engine) compactInPieces(ctx context.Context, r removal) (removal, error
 	}
 }
 
-func (e *Engine) pieceBytes() int64 {
-	most := pieceMemTables * e.opts.MemTableBytes
-	if usage, err := e.disk.GetDiskUsage(e.dir); err == nil {
-		return min(most, (int64(usage.AvailBytes)-e.keepFree())/piecesPerRoom)
+func (s *space) pieceBytes() int64 {
+	most := pieceMemTables * s.opts.MemTableBytes
+	if usage, err := s.disk.GetDiskUsage(s.dir); err == nil {
+		return min(most, (int64(usage.AvailBytes)-s.keepFree())/piecesPerRoom)
 	}
 	return most
 }
 
 // compactPiece includes the last key.
-func (e *Engine) compactPiece(ctx context.Context, first, last []byte) error {
+func (s *space) compactPiece(ctx context.Context, first, last []byte) error {
 	for {
-		err := e.db.Compact(ctx, first, last, false)
-		if !errors.Is(err, syscall.ENOSPC) || !e.cutRefused() {
+		err := s.e.db.Compact(ctx, first, last, false)
+		if !errors.Is(err, syscall.ENOSPC) || !s.cutRefused() {
 			return err
 		}
-		e.fs.Backoff.End(false)
+		s.e.fs.Backoff.End(false)
 	}
 }
 
-func (r *space) noteRefused(info pebble.CompactionInfo) {
+func (s *space) noteRefused(info pebble.CompactionInfo) {
 	var span removal
 	for _, level := range info.Input {
 		for _, t := range level.Tables {
@@ -152,8 +173,8 @@ func (r *space) noteRefused(info pebble.CompactionInfo) {
 			}
 		}
 	}
-	r.refused.Store(&span)
-	r.ballast.needed.Store(true)
+	s.refused.Store(&span)
+	s.ballast.needed.Store(true)
 }
 
 // cutRefused divides the tables of the last compaction that found no room, and reports whether it could.
@@ -161,12 +182,12 @@ func (r *space) noteRefused(info pebble.CompactionInfo) {
 // It excises a span in which no key can be. Pebble then treats each table around that as two,
 // and writes no table. The cut is where a table of the lowest level begins, since
 // a file that is cut keeps its room until both halves are gone.
-func (e *Engine) cutRefused() bool {
-	span := e.room.refused.Swap(nil)
-	if span == nil || e.err() != nil || !e.hasRoomToCompact() {
+func (s *space) cutRefused() bool {
+	span := s.refused.Swap(nil)
+	if span == nil || s.e.err() != nil || !s.hasRoomToCompact() {
 		return false
 	}
-	levels, err := e.db.SSTables()
+	levels, err := s.e.db.SSTables()
 	if err != nil {
 		return false
 	}
@@ -184,16 +205,16 @@ func (e *Engine) cutRefused() bool {
 		})
 		if len(gaps) > 0 {
 			slices.SortFunc(gaps, func(a, b pebble.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
-			defer e.noteReshaped()
-			return e.db.Excise(context.Background(), gaps[len(gaps)/2]) == nil
+			defer s.e.noteReshaped()
+			return s.e.db.Excise(context.Background(), gaps[len(gaps)/2]) == nil
 		}
 	}
 	return false
 }
 
 // hasRoomToCompact is false if not even one table would fit, however it was cut.
-func (e *Engine) hasRoomToCompact() bool {
-	return enginefs.HasRoom(e.disk, e.dir, e.keepFree()+e.tuning.TargetFileSizes[1])
+func (s *space) hasRoomToCompact() bool {
+	return enginefs.HasRoom(s.disk, s.dir, s.keepFree()+s.e.tuning.TargetFileSizes[1])
 }
 
 // gapBefore returns a span just before all the entries of a stored key's owner. It holds no key.

@@ -94,7 +94,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()
 				} else if errors.Is(info.Err, syscall.ENOSPC) {
-					e.room.noteRefused(info)
+					e.space.noteRefused(info)
 				}
 			},
 		},
