@@ -28,7 +28,7 @@ type aim struct {
 
 var (
 	gateAim   = aim{[]string{"admission/read.go:Read", "admission/fetch.go:get", "store/scan.go:runScan"}, 30, 300 * time.Millisecond}
-	engineAim = aim{[]string{"mvcc/get.go:committed", "mvcc/get.go:version", "mvcc/buffer.go:seekBuffers", "mvcc/iterator.go:iterate", "mvcc/receipts.go:ingest", "mvcc/behind.go:retire", "pointread/tables.go:Seek"}, 50, 50 * time.Millisecond}
+	engineAim = aim{[]string{"mvcc/get.go:committed", "mvcc/get.go:version", "mvcc/get.go:seekBuffers", "mvcc/iterator.go:iterate", "mvcc/receipts.go:ingest", "mvcc/behind.go:retire", "pointread/tables.go:Seek"}, 50, 50 * time.Millisecond}
 	// These few run seldom, so they can be held for long.
 	clearingAim = aim{[]string{"replica/destroy.go:destroy", "replica/destroy.go:clearData", "mvcc/install.go:Install",
 		"pointread/cache.go:Void"}, 10, 300 * time.Millisecond}
@@ -36,7 +36,7 @@ var (
 		"replica/install.go", "replica/destroy.go", "replica/merge.go", "replica/split.go", "replica/reshape.go"}, 30, 50 * time.Millisecond}
 	fetchAim        = aim{[]string{"store/fetch.go:runFetch", "mvcc/get.go:committed", "mvcc/get.go:version"}, 50, 50 * time.Millisecond}
 	longFetchAim    = aim{[]string{"store/fetch.go:runFetch"}, 30, 300 * time.Millisecond}
-	replicationAim  = aim{[]string{"raftgroup", "raftlog", "readindex", "store/worker.go", "store/apply.go", "store/sync.go"}, 100, 20 * time.Millisecond}
+	replicationAim  = aim{[]string{"raftgroup", "raftlog", "readindex", "store/worker.go", "store/apply.go", "store/schedule.go", "store/sync.go"}, 100, 20 * time.Millisecond}
 	transactionsAim = aim{[]string{"locks", "eval/exchange.go", "eval/session.go", "admission/lockwait.go", "admission/steps.go", "apply/lockrecords.go",
 		"coordinator/session.go", "lifecycle/gate.go"}, 100, 50 * time.Millisecond}
 )
