@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/store"
 )
@@ -31,8 +32,6 @@ const (
 
 var (
 	errDamaged = errors.New("damaged file")
-	// errUnsynced means that a power cut may leave either version of a file.
-	errUnsynced = errors.New("the file was replaced, but its folder was not synced")
 	// ErrNewerFormat means that a file was written by a later version.
 	ErrNewerFormat = errors.New("written in a newer format than this version of Seam can read")
 )
@@ -266,31 +265,13 @@ func encodeFile(version byte, body []byte) []byte {
 // writeFile replaces a file durably and in one step.
 func writeFile(disk vfs.FS, dir, name string, m message) error {
 	path := disk.PathJoin(dir, name)
-	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if records, ok := m.(*Records); ok && records.File != copiedFile { // a copy stays one until its store has run
-		records.File = fileID(f)
-	}
-	body, err := m.MarshalVT()
-	if err == nil {
-		_, err = f.Write(encodeFile(fileVersion, body))
-	}
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := disk.Rename(path+".new", path); err != nil {
-		return err
-	}
-	folder, err := disk.OpenDir(dir)
-	if err == nil {
-		err = errors.Join(folder.Sync(), folder.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errUnsynced, err)
-	}
-	return nil
+	return diskfile.ReplaceWith(disk, path, path+".new", func(f vfs.File) ([]byte, error) {
+		if records, ok := m.(*Records); ok {
+			records.File = fileID(f)
+		}
+		body, err := m.MarshalVT()
+		return encodeFile(fileVersion, body), err
+	})
 }
 
 // removeFile deletes a file, if it is there.

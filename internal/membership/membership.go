@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/net/transport"
@@ -388,7 +389,7 @@ func (m *Membership) saveIf(needed func() bool) error {
 	err := m.folder().Save(records)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if errors.Is(err, errUnsynced) && records.Unheard {
+	if errors.Is(err, diskfile.ErrUnsynced) && records.Unheard {
 		m.protocol.savedUnheard = true
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/membership"
@@ -52,16 +53,8 @@ func (n *Node) takeFolder() error {
 func (n *Node) syncParents(dir string) {
 	for dir != n.cfg.FS.PathDir(dir) {
 		dir = n.cfg.FS.PathDir(dir)
-		_ = n.syncDir(dir)
+		_ = diskfile.SyncDir(n.cfg.FS, dir)
 	}
-}
-
-func (n *Node) syncDir(path string) error {
-	dir, err := n.cfg.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // fitToDisk lowers the settings that could fill a small disk with logs and snapshots alone. The

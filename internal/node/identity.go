@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/membership"
 )
@@ -24,7 +25,7 @@ func (n *Node) discardUnused() error {
 	if err := disk.Rename(path, trash); err != nil {
 		return err
 	}
-	if err := n.syncDir(n.cfg.Dir); err != nil {
+	if err := diskfile.SyncDir(n.cfg.FS, n.cfg.Dir); err != nil {
 		return err
 	}
 	return disk.RemoveAll(trash)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/kv/store"
 )
 
@@ -70,7 +71,7 @@ func (n *Node) linkNewLog(link string) (target string, err error) {
 	if err := os.Symlink(target, link); err != nil {
 		return "", err
 	}
-	return target, n.syncDir(filepath.Dir(link)) // or one could leave a state with no link
+	return target, diskfile.SyncDir(n.cfg.FS, filepath.Dir(link)) // or one could leave a state with no link
 }
 
 func (n *Node) inLogDir(path string) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
@@ -85,5 +86,5 @@ func (k keeper) keep(desc *seampb.Descriptor, replica uint64, data *mvcc.View, a
 	if err := errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
 		return "", errors.Join(err, k.fs.Remove(path+unfinishedSuffix))
 	}
-	return path, errors.Join(k.fs.Rename(path+unfinishedSuffix, path), syncDir(k.fs, k.dir), syncDir(k.fs, k.fs.PathDir(k.dir)))
+	return path, errors.Join(k.fs.Rename(path+unfinishedSuffix, path), diskfile.SyncDir(k.fs, k.dir), diskfile.SyncDir(k.fs, k.fs.PathDir(k.dir)))
 }

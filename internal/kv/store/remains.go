@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -165,7 +166,7 @@ func (r *Remains) End() error {
 			return err
 		}
 	}
-	return syncDir(disk, dir)
+	return diskfile.SyncDir(disk, dir)
 }
 
 // Salvage is as for a Store.

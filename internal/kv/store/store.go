@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/controller"
@@ -222,19 +223,11 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 		return err
 	}
 	// An earlier start may have made these folders, and died before it synced them.
-	return errors.Join(syncDir(cfg.FS, cfg.Dir), syncDir(cfg.FS, cfg.FS.PathDir(cfg.Dir)))
+	return errors.Join(diskfile.SyncDir(cfg.FS, cfg.Dir), diskfile.SyncDir(cfg.FS, cfg.FS.PathDir(cfg.Dir)))
 }
 
 // DropBallast gives up the room that the store in dir, which must not be open, holds back for its compactions.
 func DropBallast(disk vfs.FS, dir string) { mvcc.DropBallast(disk, disk.PathJoin(dir, StateFolder)) }
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
 
 func (s *Store) openReplicas(cfg Config, random *rand.Rand) error {
 	s.env.Peers = peers.NewTable(s.env.Store, s.env.Incarnation, s.env.Boot, s.runtime)

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 )
 
 // Ranges that are fully replicated have all that a damaged member of theirs had. They cannot speak
@@ -43,7 +45,7 @@ func (f Folder) ReleaseStore(label, cluster string) error {
 // one in a dispute, which an operator may end against it though it had the only right replica.
 func (f Folder) Hold() error {
 	if _, err := f.FS.Stat(f.FS.PathJoin(f.Store, holdFile)); err == nil {
-		return f.syncDir(f.Store)
+		return diskfile.SyncDir(f.FS, f.Store)
 	}
 	return f.writeNote(f.Store, holdFile, "")
 }
@@ -54,7 +56,7 @@ func (f Folder) writeNote(dir, name, text string) error {
 		return err
 	}
 	_, err = file.Write([]byte(text))
-	return errors.Join(err, file.Sync(), file.Close(), f.syncDir(dir))
+	return errors.Join(err, file.Sync(), file.Close(), diskfile.SyncDir(f.FS, dir))
 }
 
 // held reports whether a store, running or not, may ever have been in a dispute.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 )
@@ -125,13 +126,5 @@ func (f Folder) SetAside(v *Verdict) (path string, err error) {
 		store.DropBallast(f.FS, path)
 		_ = f.writeNote(path, "CAUSE", fmt.Sprintln(v.cause)) // if the disk allows; it also dates the folder
 	}
-	return path, f.syncDir(f.FS.PathDir(f.Store))
-}
-
-func (f Folder) syncDir(path string) error {
-	dir, err := f.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return path, diskfile.SyncDir(f.FS, f.FS.PathDir(f.Store))
 }

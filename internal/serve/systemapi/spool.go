@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -109,21 +110,7 @@ func (s *Service) saveSpool(records system.Records) error {
 		}
 		return nil
 	}
-	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(wire.Encode(&seampb.ImportRequest{Records: records}))
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	} else if err := disk.Rename(path+".new", path); err != nil {
-		return err
-	}
-	dir, err := disk.OpenDir(s.cfg.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return diskfile.Replace(disk, path, path+".new", wire.Encode(&seampb.ImportRequest{Records: records}))
 }
 
 // ReadSpool returns the entries that a node has saved in its data folder.

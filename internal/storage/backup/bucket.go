@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 )
 
 // Bucket is a place for files, which have plain names. It is safe for concurrent use, by many processes too.
@@ -88,7 +90,7 @@ func (f folder) Create(_ context.Context, name string, write func(io.Writer) err
 		return err
 	}
 	// Whoever took the name, or made the folder, may have been killed before it synced that.
-	unsynced := f.sync(f.dir)
+	unsynced := diskfile.SyncDir(f.disk, f.dir)
 	if unsynced == nil && !strings.HasPrefix(name, dataPrefix) { // data counts only once its manifest is written
 		unsynced = f.syncParents()
 	}
@@ -99,19 +101,11 @@ func (f folder) Create(_ context.Context, name string, write func(io.Writer) err
 func (f folder) syncParents() error {
 	for dir := f.dir; dir != f.disk.PathDir(dir); {
 		dir = f.disk.PathDir(dir)
-		if err := f.sync(dir); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, errors.ErrUnsupported) {
+		if err := diskfile.SyncDir(f.disk, dir); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}
 	}
 	return nil
-}
-
-func (f folder) sync(dir string) error {
-	d, err := f.disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }
 
 func (f folder) ReadAt(_ context.Context, name string, p []byte, offset int64) error {
@@ -138,7 +132,7 @@ func (f folder) Delete(_ context.Context, name string) error {
 	if err := f.disk.Remove(f.path(name)); err != nil || !strings.HasPrefix(name, manifestPrefix) {
 		return err
 	}
-	return f.sync(f.dir) // or a power cut could bring it back without its data
+	return diskfile.SyncDir(f.disk, f.dir) // or a power cut could bring it back without its data
 }
 
 func (f folder) List(_ context.Context, prefix string) ([]string, error) {

@@ -11,6 +11,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 )
 
 // Pebble's checksums do not say where a block belongs. So if a write is lost or goes astray,
@@ -64,7 +66,7 @@ func writeKey(disk vfs.FS, dir string) error {
 func (k EngineID) write(disk vfs.FS, dir string) error {
 	b := binary.LittleEndian.AppendUint64(nil, uint64(k))
 	b = binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b))
-	return writeVia(disk, disk.PathJoin(dir, newKeyFile), disk.PathJoin(dir, keyFile), slices.Concat(b, make([]byte, pageBytes-len(b)), b))
+	return diskfile.Replace(disk, disk.PathJoin(dir, keyFile), disk.PathJoin(dir, newKeyFile), slices.Concat(b, make([]byte, pageBytes-len(b)), b))
 }
 
 // makeFolder makes a folder and its parents, durably.
@@ -78,7 +80,7 @@ func makeFolder(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return syncFolder(disk, parent)
+	return diskfile.SyncDir(disk, parent)
 }
 
 // unique returns a random number. It decides only how bytes are stored, so no simulation can tell.

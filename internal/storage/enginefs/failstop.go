@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 )
 
 // failStopFS leaves the folder of a failed engine as a crash would have.
@@ -62,7 +64,7 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs
 		return fs.FS.Create(name, category)
 	case isMarker(fs.PathBase(name)):
 		// Pebble syncs a new manifest, but not its name. The marker must not outlast that.
-		fs.failure.Try(func() error { return syncFolder(fs.FS, fs.PathDir(name)) })
+		fs.failure.Try(func() error { return diskfile.SyncDir(fs.FS, fs.PathDir(name)) })
 	}
 	fs.failure.Try(func() error {
 		f, err = fs.FS.Create(name, category)
@@ -75,14 +77,6 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (f vfs
 }
 
 func isMarker(name string) bool { return strings.HasPrefix(name, "marker.") }
-
-func syncFolder(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
 
 func (fs *failStopFS) createTable(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)

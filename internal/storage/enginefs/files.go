@@ -1,10 +1,11 @@
 package enginefs
 
 import (
-	"errors"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 )
 
 func readFile(disk vfs.FS, path string) ([]byte, error) {
@@ -18,20 +19,5 @@ func readFile(disk vfs.FS, path string) ([]byte, error) {
 
 // Replace gives a file new sectors, durably and in one step. It may change content.
 func Replace(disk vfs.FS, path string, content []byte) error {
-	return writeVia(disk, disk.PathJoin(disk.PathDir(path), "MENDED"), path, content)
-}
-
-func writeVia(disk vfs.FS, temporary, path string, content []byte) error {
-	f, err := disk.Create(temporary, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(content)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return errors.Join(err, disk.Remove(temporary))
-	}
-	if err := disk.Rename(temporary, path); err != nil {
-		return err
-	}
-	return syncFolder(disk, disk.PathDir(path))
+	return diskfile.Replace(disk, path, disk.PathJoin(disk.PathDir(path), "MENDED"), content)
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 )
 
 func noise(seed byte, size int) []byte {
@@ -40,7 +42,7 @@ func TestSealedTableIsReadExactly(t *testing.T) {
 		disk, want := vfs.NewCrashableMem(), noise(0, size)
 		store(t, Sealed(disk, 1, nil), "staged.sst", want)
 		check(t, Sealed(disk, 1, NewFailure(func(error) {})).Link("staged.sst", "1.sst"))
-		check(t, syncFolder(disk, ""))
+		check(t, diskfile.SyncDir(disk, ""))
 		fs := Sealed(disk.CrashClone(vfs.CrashCloneCfg{}), 1, nil)
 		equal(t, must(fs.Stat("1.sst")).Size(), int64(size))
 		for _, option := range []vfs.OpenOption{vfs.RandomReadsOption, vfs.SequentialReadsOption} {

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 )
 
 const suffix, temporary = ".parity", "new"
@@ -117,11 +119,7 @@ func (d *Folder) Prune() error {
 		}
 		err = errors.Join(err, d.disk.Remove(d.disk.PathJoin(d.dir, name)))
 	}
-	dir, openErr := d.disk.OpenDir(d.dir)
-	if openErr != nil {
-		return errors.Join(err, openErr)
-	}
-	return errors.Join(err, dir.Sync(), dir.Close())
+	return errors.Join(err, diskfile.SyncDir(d.disk, d.dir))
 }
 
 // Save removes the records of the files that are gone, and writes those that have grown.

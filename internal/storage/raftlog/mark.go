@@ -9,6 +9,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 )
 
 // Damage to the last frames looks like a write that a power cut tore, and only a later write can tell
@@ -135,7 +137,7 @@ func (l *Log) openMark() (err error) {
 			return err
 		}
 	}
-	return errors.Join(file.SyncData(), syncDir(l.fs, l.fs.PathDir(l.opts.MarkPath)))
+	return errors.Join(file.SyncData(), diskfile.SyncDir(l.fs, l.fs.PathDir(l.opts.MarkPath)))
 }
 
 // Adopt marks the last frame that Open found, if a crash or an earlier release left it unmarked. Call it before

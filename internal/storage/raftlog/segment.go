@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/storage/logparity"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 )
@@ -99,19 +101,11 @@ func openDir(fs vfs.FS, path string) (vfs.File, error) {
 		return nil, err
 	}
 	for _, p := range parents {
-		if err := syncDir(fs, p); err != nil {
+		if err := diskfile.SyncDir(fs, p); err != nil {
 			return nil, err
 		}
 	}
 	return fs.OpenDir(path)
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // readSlots appends the encoded entries to buf, and verifies them. Entries that
