@@ -3,8 +3,7 @@ TOOLS := bin/tools
 # No profile, which would have every package compiled twice.
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
-.PHONY: build release client-module demo check test test-race test-system test-known-bugs test-bench test-containers chaos threads sim model mutants lint generate reference
-.PHONY: test-simulated test-salvages test-rest test-race-simulated test-race-store test-race-rest
+.PHONY: build release client-module demo check test test-race test-system test-known-bugs test-bench test-containers test-times chaos threads sim model mutants lint lint-modules generate reference
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -29,66 +28,35 @@ check: lint
 	go test -pgo=off -short $(QUICK)
 	go test -pgo=off -run '^(TestScripts|TestEveryMutantStillApplies)$$' ./internal/testing/sim/scenario ./internal/testing/mutants
 
-# Needs only Go.
-test: test-simulated test-rest
+# These two suites need only Go. cmd/seam-test/suites.go lists the others, and CI runs "make test SUITES=all".
+# For some of the tests: make test SUITES=race IN=chaos RUN=Scenarios/fold.
+SUITES := plain sim
+IN :=
+RUN :=
+SEAMTEST = go run ./cmd/seam-test -in '$(value IN)' -run '$(value RUN)'
+test:
+	@$(SEAMTEST) $(SUITES)
 
-# Also needs a C compiler. It leaves the longest runs of models to "make test".
-test-race: test-race-simulated test-race-store test-race-rest
-RACE := -race -short
-
-# These packages' tests have no deadlines, so they may fill the machine, and give way to whatever else runs.
-SIMULATED := $(addprefix ./internal/,testing/sim/... testing/model/... cluster/placement kv/eval kv/peers kv/raftgroup)
-test-simulated:
-	nice -n 19 $(GOTEST) $(SIMULATED)
-# The search of a payment's salvages in which two ranges lose entries. It is too long for "make test".
-test-salvages:
-	nice -n 19 $(GOTEST) -run '^TestEveryStateOfAPaymentIsSettledSafely$$' ./internal/kv/salvage -lossy-ranges 2
-test-race-simulated:
-	nice -n 19 $(GOTEST) $(RACE) $(SIMULATED)
-
-# These keep many cores busy for minutes under the race detector, and their few deadlines are distant.
-STORE := ./internal/storage/mvcc ./internal/kv/store
-test-race-store:
-	$(GOTEST) $(RACE) $(STORE)
-
-# The storms come last and alone: their nodes are processes with deadlines, which the rest would starve.
-define test_all_but
-$(GOTEST) $(2) $$(go list ./... | grep -vxF "$$(go list $(1) ./internal/testing/chaos)")
-SEAM_ROOM_FOR_STORMS=1 $(GOTEST) $(2) ./internal/testing/chaos
-endef
-# The nodes' tests mostly wait, and two cores play only two at a time.
-test-rest:
-	$(call test_all_but,$(SIMULATED),-timeout 30m)
-# Packages run side by side, so each plays at most eight tests at once: more would starve their clusters.
-test-race-rest:
-	$(call test_all_but,$(SIMULATED) $(STORE),$(RACE) -parallel $$(n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? n : 8))))
+# The race detector needs a C compiler. The containers are a module of their own, and running them needs Linux and root.
+test-race test-bench test-containers:
+	@$(SEAMTEST) $(@:test-%=%)
 
 # The tests behind the build tag "system": long storms and scenarios, and those with
 # etcdctl, Python, Chromium, promtool and SeaweedFS, which it installs on Debian and Ubuntu.
-#
-# The tag is off by default, so that "make test" needs only Go. CI turns it on, and so should you after a change
-# to how faults are handled. No gain was measured (journal/decisions/length-of-ci.md has what the storms cost).
-tagged_files = $(shell grep -rl --include='*_test.go' '^//go:build $(1)' .)
-tagged_tests = $(shell grep -ho '^func Test[[:alnum:]]*' $(call tagged_files,$(1)) /dev/null | cut -c6- | paste -sd'|' -)
-tagged_packages = $(sort $(dir $(call tagged_files,$(1))))
-only_tagged = -run '^($(call tagged_tests,$(1)))$$'
-SYSTEMTEST = PATH="$$PATH:$(CURDIR)/$(TOOLS)" $(GOTEST) -tags system $(call only_tagged,system)
-# The client's tests measure what the machine can carry, and then count on it, so they have it to themselves.
-# So has one short storm, whose links are cut so often that it serves too little to be judged beside the others.
-SHORT_STORM := '^TestStatusTellsOfLinksThatFailInTurn$$'
 test-system:
 	.ci/install-system-packages
-	$(SYSTEMTEST) ./internal/testing/clienttest/
-	$(GOTEST) -tags system -run $(SHORT_STORM) ./internal/testing/chaos
-	$(SYSTEMTEST) -skip $(SHORT_STORM) $(filter-out ./internal/testing/clienttest/,$(call tagged_packages,system))
+	@$(SEAMTEST) system
 
-# The tests that show the known issues of README.md. They are expected to fail, and only say whether they did.
-#
-# Their tag, "knownbugs", is off by default, as they cannot fail a run. Turn it on to see whether a bug still
-# shows. No gain was measured, and no journal entry discusses it.
-# Some fill the cores that they pin, so they give way to the tests that have deadlines.
+# Keeps the times that the last run measured, by which later runs are packed and ordered.
+test-times:
+	cp bin/tests/times.txt .ci/times.txt
+
+# The tests that show the known issues. They are expected to fail, and only say whether they did, so CI only vets them.
+# Some fill the cores that they pin, so they give way to whatever else runs.
+known_files = $(shell grep -rl --include='*_test.go' '^//go:build knownbugs' .)
+known_tests = $(shell grep -ho '^func Test[[:alnum:]]*' $(known_files) /dev/null | cut -c6- | paste -sd'|' -)
 test-known-bugs:
-	nice -n 15 $(GOTEST) -v -tags system,knownbugs $(call only_tagged,knownbugs) $(call tagged_packages,knownbugs)
+	nice -n 15 $(GOTEST) -v -tags system,knownbugs -run '^($(known_tests))$$' $(sort $(dir $(known_files)))
 
 # Every fault during a merge storm, judged as docs/promises.md says. For more:
 # make chaos CHAOS='run --nodes 7 --duration 30m', or CHAOS='scenario grow'.
@@ -103,20 +71,11 @@ AIMS ?= gate engine cramped-engine clearing lifecycle fetch long-fetch replicati
 threads:
 	$(MAKE) chaos CHAOS='scenario $(addprefix threads-,$(AIMS))'
 
-# The harness in bench/, which is a module of its own, for Linux.
-test-bench: $(TOOLS)/buf
-	cd bench && go vet . ./slowdisk && ../$(TOOLS)/staticcheck . && $(GOTEST) .
-	cd bench/postgres && go vet -mod=mod .
-
-# The container files, whose checkers are a module of their own. Running what they describe needs Linux and root.
-test-containers: $(TOOLS)/buf
-	cd deploy/containers && go vet . && ../../$(TOOLS)/staticcheck . && $(GOTEST) .
-
 # Random storms in the simulator. For more: make sim SIM='-seeds 100000'. To see
 # why one failed: make sim SIM='-seed 17 -range 4'.
 SIM ?= -seeds 1000
 sim:
-	go run ./cmd/seam-sim $(SIM)
+	go run -tags invariants ./cmd/seam-sim $(SIM)
 
 # The long searches of the model of returning disks and witnessed reads: about 40 minutes on three cores.
 model:
@@ -138,6 +97,12 @@ lint: $(TOOLS)/buf
 	@cd bin/generated && find . -type f | while read -r f; do \
 		cmp -s "$$f" "$(CURDIR)/$$f" || { echo "$$f is out of date: run make generate"; exit 1; }; \
 	done; status=$$?; rm -rf "$(CURDIR)/bin/generated"; exit $$status
+
+# The other modules, which are for Linux and have many dependencies.
+lint-modules: $(TOOLS)/buf
+	for module in bench bench/postgres deploy/containers; do \
+		(cd $$module && go vet ./... && $(CURDIR)/$(TOOLS)/staticcheck ./...) || exit 1; \
+	done
 
 generate: $(TOOLS)/buf
 	$(TOOLS)/buf generate

@@ -15,21 +15,9 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-// clusters bounds how many run at once. They are few, as other packages' tests run too,
-// unless the Makefile says that they have most of the machine. One storm keeps more than
-// a core busy, and must serve enough to be judged, so two cores play one at a time.
-var clusters = func() chan struct{} {
-	const few, leastCores, ampleCores = 3, 2, 8
-	cores := runtime.GOMAXPROCS(0)
-	n := min(few, max(1, cores/leastCores))
-	// It is off by default, as crowded storms serve too little to be judged
-	// (journal/bugs/bug-tests-on-a-crowded-machine.md). Set it to save time when this package runs alone on many cores. No
-	// gain is recorded.
-	if os.Getenv("SEAM_ROOM_FOR_STORMS") != "" {
-		n = max(n, cores/ampleCores)
-	}
-	return make(chan struct{}, n)
-}()
+// clusters bounds how many "go test" plays at once, since a storm must serve enough to be judged
+// (journal/bugs/bug-tests-on-a-crowded-machine.md). cmd/seam-test gives each storm cores of its own.
+var clusters = make(chan struct{}, min(3, max(1, runtime.GOMAXPROCS(0)/2)))
 
 func takeTurn(t *testing.T) {
 	t.Parallel()
@@ -139,7 +127,6 @@ func TestScenarios(t *testing.T) { playSuite(t, Quick) }
 
 func playSuite(t *testing.T, suite Suite) {
 	t.Parallel()
-	time.Sleep(time.Second) // the storms are longer, so they queue first, and none is left to run alone at the end
 	for _, s := range Scenarios {
 		if s.Suite != suite {
 			continue

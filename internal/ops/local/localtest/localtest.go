@@ -32,6 +32,9 @@ func Main(m *testing.M) {
 
 // Build is [Binary] for examples, which have no test to fail.
 var Build = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("SEAM_TEST_PROGRAM"); path != "" { // cmd/seam-test has built it for all the tests of a suite
+		return path, nil
+	}
 	path := filepath.Join(scratch, "seam")
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})

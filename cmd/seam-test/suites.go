@@ -1,0 +1,76 @@
+package main
+
+import "regexp"
+
+// A suite is the tests of one variant of the build, or else a command.
+type suite struct {
+	name string
+	// before is a shell command that runs while the suites are compiled, and must succeed.
+	before string
+	// command is a shell command that is the suite's only job.
+	command string
+
+	// module is the folder of the Go module whose tests these are.
+	module string
+	// Those of these that are set choose among its folders and tests.
+	folders, notFolders, tests *regexp.Regexp
+	// tag leaves only the tests that this build tag adds.
+	tag string
+	// flags are for the compiler, and args for the tests.
+	flags, args []string
+}
+
+// suites are compiled in this order, a few at a time. "all" names every one.
+var suites = []suite{
+	{name: "plain", module: ".", notFolders: simulator},
+	// It leaves the longest runs of models to the plain suite.
+	{name: "race", module: ".", flags: []string{"-race"}, args: []string{"-test.short"}},
+	{name: "lint", before: "make lint lint-modules"},
+	// It has the costly assertions, which the race detector also turns on.
+	{name: "sim", module: ".", folders: simulator, flags: []string{"-tags=invariants"}},
+	{name: "system", module: ".", tag: "system"},
+	// The search of a payment's salvages in which two ranges lose entries.
+	{name: "salvages", module: ".", folders: re(`/salvage$`), tests: re(`^TestEveryStateOfAPaymentIsSettledSafely$`), args: []string{"-lossy-ranges=2"}},
+	{name: "bench", module: "bench"},
+	{name: "containers", module: "deploy/containers"},
+	{name: "build", command: "make build"},
+}
+
+var simulator = re(`^internal/testing/sim(/|$)`)
+
+func (s *suite) hasFolder(folder string) bool {
+	return (s.folders == nil || s.folders.MatchString(folder)) && (s.notFolders == nil || !s.notFolders.MatchString(folder))
+}
+
+// A rule says what some tests need of the machine.
+type rule struct {
+	// match is tried on "SUITE FOLDER TEST", where TEST may be "TEST/CASE". For a command it is tried on "SUITE".
+	match *regexp.Regexp
+	size  size
+	// atOnce is the most tests that a job plays side by side. It never plays more than it has cores.
+	atOnce int
+}
+
+// The first rule that matches a test holds. journal/decisions/length-of-ci.md has the measurements.
+var rules = []rule{
+	// A storm must serve enough to be judged, so it shares its cores with nothing. These are the ones that need
+	// the most, and those whose overload is at its largest only from eight cores on.
+	{re(`^race \S+/chaos Test(Storm|Progress|Scenarios|Watching)`), twoSlots, 1},
+	{re(`/chaos Test(StormOfThreeNodes|LongStorms|LongScenarios/bank|StatusTellsOfLinks)`), twoSlots, 1},
+	{re(`/chaos `), slot, 1},
+	// These measure what their cores can carry, and then count on it.
+	{re(`^system \S+/clienttest `), twoSlots, 1},
+	// These flood a cluster, which must still answer in time, or they compile a program.
+	{re(`^system \S+ Test(Limited|Reader|Silent|Stranger|\w+CannotFill|YCSB)|^system \S+/baselines `), slot, 1},
+	// These keep their cores busy, and would starve a neighbor.
+	{re(`^\S+ \S+/(testing/(sim|model)\S*|baselines|placement|eval|raftgroup|salvage|mvcc|store) `), slot, 4},
+	// The rest mostly wait.
+	{re(`^(plain|race|system) `), halfSlot, 4},
+	// This is for the other modules, and for commands.
+	{re(``), slot, 4},
+}
+
+// divisible matches the tests whose cases are independent, so that each can be a job.
+var divisible = re(`/chaos Test(Scenarios|LongScenarios|LongStorms)$`)
+
+var re = regexp.MustCompile
