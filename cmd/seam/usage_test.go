@@ -4,6 +4,8 @@ import (
 	"net"
 	"strings"
 	"testing"
+
+	"github.com/seamkv/seam/internal/base/version"
 )
 
 func TestUsageErrors(t *testing.T) {
@@ -64,7 +66,7 @@ func TestHelp(t *testing.T) {
 	s := newShell(t)
 	s.mentions("Exit codes", "--help")
 	s.mentions("range.merge-after", "start", "--help")
-	s.mentions("seam ", "version")
+	s.mentions(version.Release, "version")
 	decode[any](s, "version go platform", "version")
 	s.mentions("complete", "completion", "bash")
 	for want, words := range map[string][]string{"history.keep=": {"start", "--set", ""}, "merge": {"range", ""}, "warn": {"start", "--log-level", ""}} {

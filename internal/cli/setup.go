@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/seamkv/seam/internal/base/sleep"
+	versions "github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
@@ -72,13 +73,21 @@ func newVersion() *cobra.Command {
 // release is set by "make release".
 var release string
 
-// version is the tag or commit that the program was built from, if its build could tell.
+// version is the tag that the program was built from, or else the release's number and, if its build could tell, the commit.
 func version() string {
 	if release != "" {
 		return release
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
-		return info.Main.Version
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return versions.Release
+	} else if tag := info.Main.Version; strings.HasPrefix(tag, "v") && !strings.Contains(tag, "-") { // or Go has made it up
+		return tag
 	}
-	return "devel"
+	for _, s := range info.Settings {
+		if s.Key == "vcs.revision" {
+			return fmt.Sprintf("%s-%.8s", versions.Release, s.Value)
+		}
+	}
+	return versions.Release
 }

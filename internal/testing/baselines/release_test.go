@@ -42,7 +42,8 @@ func TestDemoRunsOutsideTheCheckout(t *testing.T) {
 	repository := release(t)
 	for name, install := range map[string]string{
 		"archive": `make -C "$FROM" release PLATFORMS=$PLATFORM
-			cp "$FROM"/dist/* . && sha256sum -c SHA256SUMS && tar -xzf seam-v0.99.0-*.tar.gz --strip-components=1`,
+			cp "$FROM"/dist/* . && sha256sum -c SHA256SUMS && tar -xzf seam-v0.99.0-*.tar.gz --strip-components=1
+			ls $(grep -ohE '\]\(\.\./(api|examples|deploy|clients)/[^)#]*' docs/*.md | cut -c6-)`,
 		"go install": fromRepository + `GOBIN=$PWD go install github.com/seamkv/seam/cmd/seam@v0.99.0`,
 	} {
 		t.Run(name, func(t *testing.T) {
