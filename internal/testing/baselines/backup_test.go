@@ -2,6 +2,7 @@ package baselines
 
 import (
 	"fmt"
+	"path"
 	"regexp"
 	"runtime"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	versions "github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cli"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -31,7 +33,7 @@ func seam(t *testing.T, c *testcluster.Cluster, want string, args ...string) {
 	}
 }
 
-// requireRecords requires the settings, the policy and the audit trail that every archive of ef3e152a has.
+// requireRecords requires the settings, the policy and the audit trail that every archive has from release 0.2 on.
 func requireRecords(t *testing.T, c *testcluster.Cluster) {
 	t.Helper()
 	seam(t, c, `snapshot.rate +77MiB +cluster`, "config", "get")
@@ -46,17 +48,39 @@ func restoredFrom(t *testing.T, place string, flags ...string) *testcluster.Clus
 	return c
 }
 
+// forEachSaved runs a test on every archive whose name ends so.
+func forEachSaved(t *testing.T, test func(t *testing.T, archive string), kinds ...string) {
+	for _, a := range archives {
+		if slices.Contains(kinds, path.Base(a.name)) {
+			t.Run(a.name, func(t *testing.T) { test(t, a.name) })
+		}
+	}
+}
+
+// finishUpgrade requires a cluster to come to the oldest version by itself, and to the newest by the command.
+func finishUpgrade(t *testing.T, c *testcluster.Cluster) {
+	c.WaitStatus("the oldest version", func(s *seampb.StatusResponse) bool {
+		return s.Version == versions.Oldest && !slices.ContainsFunc(s.Nodes, func(n *seampb.NodeStatus) bool { return n.NewestVersion != versions.Newest })
+	})
+	seam(t, c, fmt.Sprintf(`at version %d, .* "seam upgrade" takes it to version`, versions.Oldest), "status")
+	seam(t, c, fmt.Sprint("is now at version ", versions.Newest), "upgrade")
+}
+
 func TestOldClusterKeepsItsRecordsThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
+	forEachSaved(t, testRecordsThroughAnUpgrade, "spans", "upgraded", "unfinished")
+}
+
+func testRecordsThroughAnUpgrade(t *testing.T, archive string) {
+	t.Parallel()
 	dir := t.TempDir()
-	want := unpack(t, "ef3e152a/spans", vfs.Default, dir)
+	want := unpack(t, archive, vfs.Default, dir)
 	c := start(t, nil, dir, forever)
 	c.WaitHealthy()
 	if made := time.Unix(0, want.Versions[0].At); time.Since(made) < 22*time.Hour { // no pin lasts over a day
 		seam(t, c, "month-end", "pin", "list")
 	}
-	seam(t, c, `at version 2, .* "seam upgrade" takes it to version`, "status")
-	seam(t, c, "is now at version", "upgrade")
+	finishUpgrade(t, c)
 	requireRecords(t, c)
 	want.verify(t, c.Endpoints())
 	requireEqualReplicas(t, c, want.Found["replicas"])
@@ -68,15 +92,19 @@ func TestFirstReleasesClusterGoesOnToTheNewestVersion(t *testing.T) {
 	want := unpack(t, "9dd52c34/frozen", vfs.Default, dir)
 	c := start(t, nil, dir, forever)
 	c.WaitHealthy()
-	seam(t, c, `at version 2, .* "seam upgrade" takes it to version`, "status")
-	seam(t, c, "is now at version", "upgrade")
+	finishUpgrade(t, c)
 	want.verify(t, c.Endpoints())
 }
 
 func TestOldBackupsRestoreWhole(t *testing.T) {
 	t.Parallel()
+	forEachSaved(t, testRestores, "backups")
+}
+
+func testRestores(t *testing.T, archive string) {
+	t.Parallel()
 	dir := t.TempDir()
-	want := unpack(t, "ef3e152a/backups", vfs.Default, dir)
+	want := unpack(t, archive, vfs.Default, dir)
 	seam(t, nil, "Nothing is damaged", "backup", "verify", dir+"/place")
 	for _, m := range want.Earlier {
 		t.Run(fmt.Sprint(m.At), func(t *testing.T) {
@@ -94,8 +122,12 @@ func TestOldFollowingBackupGoesOn(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the job's place is under /proc")
 	}
+	forEachSaved(t, testFollowing, "following")
+}
+
+func testFollowing(t *testing.T, archive string) {
 	dir := t.TempDir()
-	want := unpack(t, "ef3e152a/following", vfs.Default, dir)
+	want := unpack(t, archive, vfs.Default, dir)
 	t.Chdir(dir)
 	c := start(t, nil, dir, forever)
 	c.WaitHealthy()
@@ -119,7 +151,9 @@ func TestOldFollowingBackupGoesOn(t *testing.T) {
 	want.verify(t, restoredFrom(t, dir+"/place").Endpoints())
 }
 
-func TestOldSalvageKeepsItsDoubt(t *testing.T) {
+func TestOldSalvageKeepsItsDoubt(t *testing.T) { forEachSaved(t, testSalvaged, "salvaged") }
+
+func testSalvaged(t *testing.T, archive string) {
 	for name, open := range map[string]func(t *testing.T, dir string) *testcluster.Cluster{
 		"files":   func(t *testing.T, dir string) *testcluster.Cluster { return restoredFrom(t, dir+"/place") },
 		"folders": func(t *testing.T, dir string) *testcluster.Cluster { return start(t, nil, dir, forever) },
@@ -127,7 +161,7 @@ func TestOldSalvageKeepsItsDoubt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			want := unpack(t, "ef3e152a/salvaged", vfs.Default, dir)
+			want := unpack(t, archive, vfs.Default, dir)
 			c := open(t, dir)
 			c.WaitHealthy()
 			requireRecords(t, c)

@@ -30,7 +30,7 @@ import (
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
-// archives only grows. Never replace one or take it out: users have folders like it.
+// archives are named for their release's commit (package releases), and the list only grows. Never replace one or take it out: users have folders like it.
 var archives = []struct {
 	name, sum string
 	// has is empty if the archive has a place, and so tests of its own.
@@ -44,6 +44,13 @@ var archives = []struct {
 	{"ef3e152a/following", "99d16750999679bb", nil},
 	{"ef3e152a/backups", "ffc940edf9655abe", nil},
 	{"ef3e152a/salvaged", "1d9be19c6f8297d5", nil},
+	{"0ef29376/spans", "3dadad9377633018", []string{"locks", "span locks", "batches", "open merges", "frozen ranges", "unapplied entries"}},
+	{"0ef29376/growing", "cfc009a4c2a5af77", []string{"pairs of learners", "pairs of new voters"}},
+	{"0ef29376/upgraded", "13fcaa3bde4d4ff8", []string{"batches", "unapplied entries"}},
+	{"0ef29376/unfinished", "84f4122e7c3c46d6", []string{"batches", "unapplied entries"}},
+	{"0ef29376/following", "adad543e92d40930", nil},
+	{"0ef29376/backups", "cf281c7c8503bf73", nil},
+	{"0ef29376/salvaged", "a3440fff0d17c73e", nil},
 }
 
 func TestNoArchiveIsMissingOrChanged(t *testing.T) {
@@ -61,13 +68,17 @@ func TestNoArchiveIsMissingOrChanged(t *testing.T) {
 // forever keeps the archives' history and request IDs, however old they have become.
 const forever = 50 * 365 * 24 * time.Hour
 
-// start runs three nodes on the folders in dir, at new addresses and as after a reboot.
+// start runs a node on each folder in dir, at new addresses and as after a reboot.
 func start(t *testing.T, fs vfs.FS, dir string, requestKeep time.Duration) *testcluster.Cluster {
 	return startChecking(t, fs, dir, requestKeep, time.Second)
 }
 
 func startChecking(t *testing.T, fs vfs.FS, dir string, requestKeep, checkEvery time.Duration) *testcluster.Cluster {
-	return testcluster.Start(t, testcluster.Config{NoInit: true, Prepare: func(i int, cfg *node.Config) {
+	nodes := 3
+	if _, err := os.Stat(dir + "/node4"); fs == nil && err == nil {
+		nodes = 5
+	}
+	return testcluster.Start(t, testcluster.Config{Nodes: nodes, NoInit: true, Prepare: func(i int, cfg *node.Config) {
 		cfg.FS, cfg.Dir = fs, path.Join(dir, fmt.Sprint("node", i))
 		cfg.Settings.HistoryKeep, cfg.Settings.RequestKeep, cfg.Settings.RangeMergeAfter = forever, requestKeep, forever
 		cfg.Settings.RangeCheckEvery = checkEvery
@@ -100,7 +111,7 @@ func TestOldFoldersOpenWhole(t *testing.T) {
 // One node was far behind, so it has applied by the frozen code what the others had by the original.
 func requireEqualReplicas(t *testing.T, c *testcluster.Cluster, checks int) {
 	sum := func(name string) (n int) {
-		for i := range 3 {
+		for i := range c.Endpoints() {
 			m, err := local.Metrics(t.Context(), &http.Transport{DisableKeepAlives: true}, "http://"+c.Node(i).HTTPAddr())
 			if _, found := m[name]; err != nil || !found {
 				t.Fatalf("no %s (error %v)", name, err)
@@ -230,24 +241,28 @@ var crashEvery = flag.Int("crash-every", 131, "cut the power at every so many st
 func TestPowerCutDuringAnUpgradeIsHarmless(t *testing.T) {
 	const steps = 600
 	for step := *crashEvery / 2; step < steps; step += *crashEvery {
-		t.Run(fmt.Sprint(step), func(t *testing.T) {
-			t.Parallel()
-			d := disk.New()
-			want := unpack(t, archives[step/2%2].name, d, "/data")
-			d.Set(&disk.Trap{After: step, Loss: disk.Loss{Power: true, Luck: float64(step%2) / 2, Seed: uint64(step)}})
-			c := start(t, d, "/data", forever)
-			if d.Wreck() == nil {
-				c.WaitHealthy()
-			}
-			for i := range 3 {
-				c.Kill(i)
-			}
-			if wreck := d.Wreck(); wreck != nil {
-				d = wreck
-			}
-			c = start(t, d, "/data", forever)
-			c.WaitHealthy()
-			want.verify(t, c.Endpoints())
-		})
+		for _, archive := range []string{archives[step/2%2].name, []string{"ef3e152a/spans", "0ef29376/unfinished"}[step/2%2]} {
+			t.Run(fmt.Sprint(archive, "/", step), func(t *testing.T) { cutPowerDuringAnUpgrade(t, archive, step) })
+		}
 	}
+}
+
+func cutPowerDuringAnUpgrade(t *testing.T, archive string, step int) {
+	t.Parallel()
+	d := disk.New()
+	want := unpack(t, archive, d, "/data")
+	d.Set(&disk.Trap{After: step, Loss: disk.Loss{Power: true, Luck: float64(step%2) / 2, Seed: uint64(step)}})
+	c := start(t, d, "/data", forever)
+	if d.Wreck() == nil {
+		c.WaitHealthy()
+	}
+	for i := range 3 {
+		c.Kill(i)
+	}
+	if wreck := d.Wreck(); wreck != nil {
+		d = wreck
+	}
+	c = start(t, d, "/data", forever)
+	c.WaitHealthy()
+	want.verify(t, c.Endpoints())
 }

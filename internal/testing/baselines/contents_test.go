@@ -132,6 +132,14 @@ func (q request) send(ctx context.Context, db *client.Client) (timestamp int64, 
 		one.Timestamp, err = db.DeleteSpan(ctx, key, other, id)
 	case "archive":
 		many, err = db.Commit(ctx, client.NewTxn().DeleteSpan(key, other).Add([]byte("account/archived"), 1), id)
+	case "statement":
+		line := []client.Field{client.CommitTime(), client.Text(" "), client.BalanceOf(key), client.Text(" "), client.SequenceOf(key)}
+		many, err = db.Commit(ctx, client.NewTxn().Add(key, q.Amount, client.MustExist()).PutEntry(other, line), id)
+	case "branch":
+		many, err = db.Commit(ctx, client.NewTxn().If(other, client.VersionIs(0)).Put(other, key).Else().Add(key, q.Amount), id)
+		if errors.Is(err, client.ErrConditionFailed) { // it took the other branch
+			err = nil
+		}
 	}
 	return max(one.Timestamp, many.Timestamp), err
 }
