@@ -48,6 +48,9 @@ func (g gate) Admit(h *transport.Hello) error {
 	if news {
 		m.reviewConnections()
 	}
+	if errors.Is(err, errOtherRelease) {
+		m.otherRelease.Do(func() { m.cfg.Logger.Error("refusing a peer", "why", err) })
+	}
 	m.saveVital()
 	return err
 }

@@ -72,7 +72,7 @@ type Membership struct {
 	fenced   chan error
 	fence    sync.Once
 	// These are warnings that would otherwise be logged at every greeting.
-	declined, estranged, forked sync.Once
+	declined, estranged, forked, otherRelease sync.Once
 	// review asks for the open connections to be checked again.
 	review  chan struct{}
 	poke    chan struct{} // asks for a refresh ahead of the tick

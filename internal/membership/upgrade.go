@@ -27,6 +27,8 @@ import (
 // ErrVersion is why a build will not run in a cluster. It sets nothing aside, as another build can.
 var ErrVersion = errors.New("this build of Seam cannot run at the cluster's version")
 
+var errOtherRelease = errors.New("two nodes cannot run at one version")
+
 // Versions are those that a process can run at.
 type Versions struct{ Oldest, Newest version.Version }
 
@@ -43,11 +45,11 @@ func (s *Protocol) sharesVersion(p Peer) error {
 	at, ours, theirs := max(s.agreed, c.GetClusterVersion()), s.self.Versions, Versions{c.GetOldestVersion(), c.GetNewestVersion()}
 	switch {
 	case at < ours.Oldest && theirs.Oldest < ours.Oldest:
-		return fmt.Errorf("the cluster is at version %d, where release %s at %s cannot run beside the earlier release at %s: "+
-			"stop that node, and start it with the new program (see docs/upgrading.md)", at, version.Release, s.self.Addr, p.Addr)
+		return fmt.Errorf("%w: the cluster is at version %d, where release %s at %s cannot run beside the earlier release at %s: "+
+			"stop that node, and start it with the new program (see docs/upgrading.md)", errOtherRelease, at, version.Release, s.self.Addr, p.Addr)
 	case at > min(ours.Newest, theirs.Newest), at < theirs.Oldest && ours.Oldest < theirs.Oldest:
-		return fmt.Errorf("the cluster is at version %d, while %s runs at %d to %d, and %s at %d to %d",
-			at, s.self.Addr, ours.Oldest, ours.Newest, p.Addr, theirs.Oldest, theirs.Newest)
+		return fmt.Errorf("%w: the cluster is at version %d, while %s runs at %d to %d, and %s at %d to %d",
+			errOtherRelease, at, s.self.Addr, ours.Oldest, ours.Newest, p.Addr, theirs.Oldest, theirs.Newest)
 	}
 	return nil
 }

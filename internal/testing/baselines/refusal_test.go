@@ -3,25 +3,37 @@
 package baselines
 
 import (
-	"os/exec"
+	"context"
+	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	versions "github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/ops/local/localtest"
+	"github.com/seamkv/seam/internal/testing/releases"
 )
 
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+func program(t *testing.T, release string) string {
+	program, err := releases.Build(t.Context(), release, t.TempDir())
+	must(t, err)
+	return program
+}
+
 func TestFirstReleaseIsRefusedAndToldWhy(t *testing.T) {
-	if exec.Command("git", "cat-file", "-e", "9dd52c34^{commit}").Run() != nil {
-		t.Skip("this clone lacks the commit, so its program cannot be built")
-	}
-	old, dir := t.TempDir(), t.TempDir()
-	shell(t, "../../..", `git archive 9dd52c34 | tar -x -C "$TO" && go -C "$TO" build -o seam ./cmd/seam`, "TO="+old)
+	old, dir := program(t, "0.1"), t.TempDir()
 	want := unpack(t, "9dd52c34/killed", vfs.Default, dir)
 	c := start(t, nil, dir, forever)
 	c.WaitHealthy()
 	refused := func(args, why string) {
 		t.Helper()
-		if out := shell(t, dir, `! timeout 10 "$OLD/seam" --insecure `+args, "OLD="+old); !strings.Contains(out, why) {
+		if out := shell(t, dir, `! timeout 10 "$OLD" --insecure `+args, "OLD="+old); !strings.Contains(out, why) {
 			t.Errorf("seam %s: %s", args, out)
 		}
 	}
@@ -38,4 +50,90 @@ func TestFirstReleaseIsRefusedAndToldWhy(t *testing.T) {
 	c.Restart(2)
 	c.WaitHealthy()
 	want.verify(t, c.Endpoints())
+}
+
+// atVersion2 is a cluster of real processes that release 0.2 founded, and a counter in it.
+type atVersion2 struct {
+	*local.Cluster
+	t     *testing.T
+	ctx   context.Context
+	total int
+}
+
+func foundAtVersion2(t *testing.T, program string) *atVersion2 {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	cluster := localtest.Start(t, local.Config{Binary: program, Nodes: 3, Settings: []string{"node.memory=256MiB"}})
+	c := &atVersion2{Cluster: cluster, t: t, ctx: ctx}
+	c.add()
+	return c
+}
+
+func (c *atVersion2) add() {
+	c.t.Helper()
+	c.total++
+	if out, err := c.Run(c.ctx, "add", "counter", "1", "--timeout", "1m"); err != nil || strings.TrimSpace(string(out)) != fmt.Sprint(c.total) {
+		c.t.Fatalf("add %d printed %s: %v", c.total, out, err)
+	}
+}
+
+// replace stops all of some nodes, and then starts them with another program.
+func (c *atVersion2) replace(program string, nodes ...*local.Node) {
+	for _, n := range nodes {
+		must(c.t, n.Stop(c.ctx))
+	}
+	for _, n := range nodes {
+		n.Binary = program
+		must(c.t, n.Start(c.ctx))
+	}
+}
+
+func (c *atVersion2) roll(program string) {
+	for _, n := range c.Nodes() {
+		c.replace(program, n)
+		must(c.t, n.WaitReady(c.ctx))
+		c.add()
+	}
+}
+
+func (c *atVersion2) finish() {
+	for _, n := range c.Nodes() {
+		must(c.t, n.WaitReady(c.ctx))
+	}
+	if out, err := c.Run(c.ctx, "upgrade"); err != nil || !strings.Contains(string(out), fmt.Sprint("now at version ", versions.Newest)) {
+		c.t.Errorf("seam upgrade printed %s: %v", out, err)
+	}
+	c.add()
+}
+
+func TestClusterOfTheSecondRelease(t *testing.T) {
+	second := program(t, "0.2")
+	this := localtest.Binary(t)
+
+	t.Run("refuses one new node, and goes on", func(t *testing.T) {
+		c := foundAtVersion2(t, second)
+		c.replace(this, c.Node(2))
+		for log := ""; !strings.Contains(log, "cannot run beside the earlier release at"); c.add() {
+			text, err := os.ReadFile(c.Node(2).Log)
+			must(t, err)
+			log = string(text)
+		}
+		c.replace(this, c.Node(0), c.Node(1))
+		c.finish()
+	})
+	t.Run("serves while a node is left down", func(t *testing.T) {
+		c := foundAtVersion2(t, second)
+		must(t, c.Node(2).Stop(c.ctx))
+		c.replace(this, c.Node(0), c.Node(1))
+		c.add()
+		c.replace(this, c.Node(2))
+		c.finish()
+	})
+	t.Run("rolls on from an upgrade that was never finished", func(t *testing.T) {
+		third := program(t, "0.3")
+		c := foundAtVersion2(t, second)
+		c.roll(third)
+		c.roll(this)
+		c.finish()
+	})
 }

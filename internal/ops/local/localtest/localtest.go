@@ -2,6 +2,7 @@
 package localtest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -74,7 +75,7 @@ func Launch(t testing.TB, cfg local.Config) *local.Cluster {
 
 func run(t testing.TB, cfg local.Config, start func(context.Context, local.Config) (*local.Cluster, error)) *local.Cluster {
 	t.Helper()
-	cfg.Binary, cfg.Dir = Binary(t), t.TempDir()
+	cfg.Binary, cfg.Dir = cmp.Or(cfg.Binary, Binary(t)), t.TempDir()
 	t.Cleanup(func() { reviewLogs(t, cfg.Dir) })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
