@@ -42,6 +42,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [scan-buffers](decisions/scan-buffers.md) | What bounds the blocks that running scans hold? |
 | [access](decisions/access.md) | Who may do what, and how does trust end? |
 | [upgrades](decisions/upgrades.md) | How does a cluster move to a new format? |
+| [dropping-a-release](decisions/dropping-a-release.md) | How does a release stop being a peer? |
 | [old-folders](decisions/old-folders.md) | How do the folders of 9dd52c34 open for ever? |
 | [strangers](decisions/strangers.md) | What can somebody without a certificate make a node do? |
 | [clocks](decisions/clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/store"
@@ -27,8 +26,8 @@ func (n *Node) HasHeardGoOn(other *Node) bool {
 // Ready is what /readyz says.
 func (n *Node) Ready() error { return n.server.Ready() }
 
-// StallComparison makes it an hour since the comparison of an upgrade last got on.
-func (n *Node) StallComparison() { n.instance.Load().comparedAt.Store(new(time.Now().Add(-time.Hour))) }
+// Withholds is that of its store.
+func (n *Node) Withholds() bool { return n.instance.Load().store.Withholds() }
 
 // Founded reports whether the node is in a cluster, with how many replicas, and why a sole voter would wait.
 func (n *Node) Founded() (replicas int, doubt string, founded bool) {

@@ -1,17 +1,27 @@
 package node_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
-func TestNodeWhoseComparisonHasStalledIsNotReady(t *testing.T) {
+func TestNodeIsNotReadyUntilItsInheritedReplicasHaveMatched(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
-	c.WaitStatus("the node to be ready", func(*seampb.StatusResponse) bool { return c.Node(0).Ready() == nil })
-	if c.Node(0).StallComparison(); c.Node(0).Ready() == nil {
-		t.Error("the node is ready")
+	c.WaitHealthy()
+	c.Stop(2)
+	must(t, os.WriteFile(filepath.Join(c.Dir(2), "store", "UNCOMPARED"), nil, 0o600))
+	c.Restart(2)
+	for began := time.Now(); c.Node(2).Ready() != nil; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal(c.Node(2).Ready())
+		}
+	}
+	if c.Node(2).Withholds() {
+		t.Error("the node is ready, and withholds a replica")
 	}
 }

@@ -62,8 +62,6 @@ type instance struct {
 	// inUse is held for reading by whoever may use the store as it stops.
 	inUse sync.RWMutex
 	stop  func() error
-	// comparedAt is when the comparison with the peers last got on, while there is one (inherit.go).
-	comparedAt atomic.Pointer[time.Time]
 }
 
 type links struct {
@@ -100,7 +98,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, SystemPolled: true, Workers: cfg.Workers, Seed: rand.Uint64(), Epoch: sleep.LastPoint(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
-		Halted: n.halted, LostSector: n.lostSector, BadPage: n.badPage, Spared: in.spared, ComparesInherited: true,
+		Halted: n.halted, LostSector: n.lostSector, BadPage: n.badPage, Spared: in.spared,
 		Unproven: n.takingOver || saved.Copied(n.company()), Recoverer: n.transactions.Recoverer(),
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
 		Versions: storeenv.Versions{Newest: cfg.versions().Newest, Cluster: in.version},
@@ -108,9 +106,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if in.id = in.store.ID(); in.store.Inherits() {
-		in.comparedAt.Store(new(time.Now()))
-	}
+	in.id = in.store.ID()
 	if saved.Identity() == nil && in.store.Restarted() && len(in.store.Replicas()) == 0 {
 		n.undeclared.add(&membership.Record{Store: in.id}) // a founder may have let it in as the power failed
 		return nil, errUnused
@@ -154,9 +150,6 @@ func (in *instance) startUpkeep() {
 	in.every(spareEvery, in.askToBeSpared)
 	in.every(haltedEvery, in.giveUpIfHalted)
 	in.wg.Go(in.watchCatchUp)
-	if in.store.Inherits() {
-		in.wg.Go(in.compareInherited)
-	}
 }
 
 // shutDown stops all that calls the store, and then the store.
@@ -266,7 +259,7 @@ func (in *instance) facts() *membership.Facts {
 	usage.WaitingFor = slices.Clone(usage.WaitingFor[:min(len(usage.WaitingFor), maxWaitingFor)])
 	return &membership.Facts{
 		Build: in.n.cfg.Version, Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
-		Draining: in.n.server.Draining() || in.store.Damaged() || in.comparing(), Shut: in.n.server.Shut(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
+		Draining: in.n.server.Draining() || in.store.Damaged(), Shut: in.n.server.Shut(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
 		Ended: in.store.Ended(), SetAside: *in.n.undeclared.damaged.Load(),
 	}
 }

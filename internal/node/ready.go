@@ -38,7 +38,7 @@ func (n *Node) behind() error {
 		return errUnconfirmed
 	} else if in.store.Damaged() {
 		return errDamaged
-	} else if in.uncompared() {
+	} else if in.store.Withholds() {
 		return errComparing
 	} else if why := in.lag.Load(); why != nil {
 		return *why

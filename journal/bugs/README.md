@@ -416,7 +416,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Seam had seen that replicas differed, or had not compared a copy, and went on](bug-wrong-replica-served-on.md) | `wrong-replica-serves`, `wrong-replica-refills-others` |
 | [A span delete took the ID of a write that had spilled](bug-span-delete-took-a-spilled-id.md) | |
 | [A forced removal went by members that the log had changed](bug-forced-removal-on-stale-members.md) | |
-| [A table from a copy of the same store could pass for its own](bug-table-of-a-copy.md) | `table-of-a-copy` |
+| [A table from a copy of the same store could pass for its own](bug-table-of-a-copy.md) | |
 | [A range needs one zone while it changes between three and five replicas](bug-zone-lost-while-replicas-change.md) | |
 | [Commands failed through forwarded ports](bug-commands-fail-through-forwarded-ports.md) | |
 | [The backups of copies that wrote first were restored as the real ones](bug-copy-writes-first.md) | `copy-writes-first` |
@@ -593,5 +593,6 @@ Some of these were limits that the manual or the journal had admitted.
 | [A forced removal's steps acted before their audit entries were saved](write-off-before-its-entry.md) | |
 | [A write-off could outlast its only audit entry](write-off-on-one-disk.md) | |
 | [Stores that a passing disk error had stopped waited for a restart](held-store-never-looked-again.md) | |
+| [A range that is held at three replicas does not improve their spread](held-at-three-is-not-spread.md) | `held-at-three` |
 | [Span deletes of new callers are refused while the first range is away](audit-backlog-refuses-callers.md) | `audit-backlog-refuses-callers` |
 | [A backup succeeded on files that its place would not serve](backup-on-an-archived-file.md) | |

@@ -11,3 +11,5 @@
 **The cost.** A replica that differs under a leader of ef3e152a holds up the rollout until that range's next check.
 
 **The test** is `TestNodeWhoseComparisonHasStalledIsNotReady`. On real processes, such a node was still not ready after 40 s, and was 4 s after `range.check-every` was lowered.
+
+**Since release 0.4** the comparison is [the range's own check](bug-table-of-a-copy.md#release-04), and has no timeout. The test is `TestNodeIsNotReadyUntilItsInheritedReplicasHaveMatched`.

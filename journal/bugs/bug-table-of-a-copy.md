@@ -1,8 +1,6 @@
 # A table from a copy of the same store could pass for its own
 
-This bug is open.
-
-What is left (`table-of-a-copy`) is [a swap before the upgrade that changes no version and no request ID](#what-is-left).
+It is fixed as far as it can be. [The last section](#release-04) has the fix of what was left (`table-of-a-copy`), and the edge that remains.
 
 **Who found it.** It was left by [the fix of stale sectors](f07-stale-sectors.md), and is shown on one engine.
 
@@ -77,3 +75,21 @@ So a table that differs in nothing else passes until the next consistency check.
 `TestRecordOfACallThatWasSwappedBeforeTheUpgradeIsFound` is expected to fail.
 
 A fix is possible: it is the first option above, and would end upgrades without downtime. It was not built. For a cluster's only node [none is possible](#the-tables-of-earlier-releases).
+
+## Release 0.4
+
+Nodes of ef3e152a (0.2) are no longer peers, so the objection to the first option has gone. A replica now waits for the range's own check, whose digest covers records, locks and every version.
+It asks its leader for an urgent one, asks the other voters for their digests of that entry, and answers once one matches. The comparison by reads (`ops/admin/match.go` and `node/inherit.go`) is deleted,
+with the node's draining and the right of a node's certificate to report a difference. No data crosses the network any more.
+
+| option | why not |
+| --- | --- |
+| Count the data as a copy, so that the lineage asks for a check and hears of its end | That check waits its turn, at 4 MB/s, and needs every voter. A full stop would last up to an hour, and for good with a node down. |
+| The leader tells each replica that it has matched | A leader of 0.3 would never do so. It does run an ordinary check when it is asked, and answers any voter's question. |
+| Compare nothing, and leave it to the periodic check | Three cases that 0.3 withheld would be served. |
+
+`TestRecordOfACallThatWasSwappedBeforeTheUpgradeIsFound` was the expected failure, and passes unchanged.
+
+**Two cases are edges of the fault model**, and [the guarantees](../../docs/guarantees.md) say so. A cluster's only node has no peer.
+And a folder that 0.3 has already compared by reads no longer shows that it was ever inherited: its file `UNCOMPARED` is gone, and compaction renames its tables. To compare every folder of 0.3 would hold each node
+of a rolling upgrade for the paced checks of its 0.3 leaders. What could be left in one lasts until its range's first periodic check under either release, which takes an hour on average.

@@ -27,6 +27,8 @@ Its folder then never gets the version, so the cluster stays at the old one and 
 
 ## A real change to test with
 
+This stand-in was [removed in 0.4](dropping-a-release.md), whose tests upgrade a real cluster of 0.3.
+
 All formats since 9dd52c34 are one version, so there is no second release to upgrade to. The build tag `nextversion` adds one, in which leaders compress entries of writes. A build without it halts a replica at such an entry.
 In one simulated storm, entries of 259 and 662 bytes became 90 and 171, but its values are mostly zeros. Speed was not measured, and it is in no release.
 

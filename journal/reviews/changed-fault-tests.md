@@ -1772,3 +1772,22 @@ These await a second reader.
 | `TestOnlyLibrariesThatRepeatNoPostKeepTheirConnections`, `TestLibrariesThatRepeatAnyPostNeedARequestID` | `TestEveryLibraryKeepsItsConnection` and `TestNoWriteOverHTTPAppliesTwice` replace them. | The first demanded the bug. The second's demand now holds for every library, and for transactions too. |
 | The two tests of restores that set `request.keep` under a minute | They demand a warning, where they demanded silence. | The command now gives one. |
 | The other tests of `publicapi` | Their caller gives an ID to each write that has none. Three cases that are about writes with no ID go over gRPC. | Otherwise a mistake would be refused for the wrong reason. |
+
+## Cluster version 4, and the end of 0.2 as a peer
+
+These await a second reader. [The decision](../decisions/dropping-a-release.md) has the reasons.
+
+| test | change | reason |
+| --- | --- | --- |
+| The scenarios `upgrade` and `upgrade-calm` | They go from the real 0.3 to this build, with the same steps, load and limits. They no longer look for compressed entries. | The stand-in is gone, and version 4 has no format yet. |
+| `TestRollingUpgradeDuringAStorm` | Any batch that may have version 4's formats must find its receiver's folder closed to the earlier build, and one must be sent. | It replaces the halt at a compressed entry. The mutant `format-is-gated` is still caught. |
+| Every seed of the simulator, and its scripts | They run at the newest version, and the band from 100,000,000,000 at the oldest. | Version 2, at which they ran, is no longer written. The seeds and transcripts are the same. |
+| `TestWrongLeadersMergeStopsNoOtherStore` | Its altered entry gets a checksum. | Every change now has one, so the entry was dropped before it could do the harm in question. |
+| `TestNextByPolicy` | Two cases have a fourth zone, one expects a pair to leave, and one is new. | They expected the steps of version 2. |
+| `TestAnyRangeComesToItsPolicy` | It passes over a range whose only possible fourth voter would weaken it. | Such a range should stay at three. It is **weaker** about their spread, which is [an open bug](../bugs/held-at-three-is-not-spread.md) with an expected failure. |
+| `TestTxnKeepsNoOrderUntilTheUpgrade`, `TestStatusThatCannotBeProvedUntilAnUpgradeIsUnknown`, and half of `TestWritesThatHandleLargeValuesAreNotAheadOfAnothersPut` | Deleted. | They tested version 2. |
+| `TestNodeWhoseComparisonHasStalledIsNotReady` | `TestNodeIsNotReadyUntilItsInheritedReplicasHaveMatched` and `TestInheritedReplicasAnswerNothingUntilTheyMatch` replace it. | The timeout that it moved is gone. The second stalls a real comparison for 20 s. |
+| `TestOldClusterKeepsItsRecordsThroughAnUpgrade`, `TestFirstReleasesClusterGoesOnToTheNewestVersion` | They wait for version 3, where they expected 2. | An earlier folder is now raised to that. |
+| `TestPowerCutDuringAnUpgradeIsHarmless`, and the other tests of archives | They run more archives. `TestFirstReleaseIsRefusedAndToldWhy` fails without the history, where it skipped. | They are stricter. |
+| The expected failure of `table-of-a-copy` | It is an ordinary test. | It passes. |
+| The expected failure of `upgrade-link-moved-on` | Deleted. | [No program can pass it](../bugs/upgrade-link-moved-on.md) together with `TestUnprovenPlaceIsForkedUntilItIsAdopted`. |

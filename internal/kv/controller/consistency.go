@@ -202,6 +202,15 @@ func (ctl *Controller) proposeCheck(urgent bool, timeout time.Duration) bool {
 	return true
 }
 
+// checkAtOnce is for a voter that answers nothing until it has matched another. That store repeats its request, and paces the checks.
+func (ctl *Controller) checkAtOnce(store uint64) {
+	s, c := ctl.state(), ctl.openCheck()
+	underWay := c != nil && c.urgent && len(ctl.awaited()) > 0 && ctl.clock.Now() < c.until
+	if !underWay && s.Steady() && !s.Range.Joint() && !ctl.sawDifference() && !ctl.changing() && slices.Contains(s.Range.Voters(), store) && ctl.canDigest(store) {
+		ctl.proposeCheck(true, checkTimeout)
+	}
+}
+
 // checkCost is how long a range's check puts off its store's next.
 func checkCost(rangeBytes, storeBytes int64) time.Duration {
 	rate := max(checkRate, storeBytes/int64(checkRound/time.Second))
@@ -210,7 +219,10 @@ func checkCost(rangeBytes, storeBytes int64) time.Duration {
 
 func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 	c, desc := ctl.check, ctl.desc()
-	if answer.Index == 0 { // a copy that has never been compared, of which only an earlier leader may have known
+	if answer.Urgent {
+		ctl.checkAtOnce(store)
+		return
+	} else if answer.Index == 0 { // a copy that has never been compared, of which only an earlier leader may have known
 		ctl.meter.checkAt = ctl.clock.Now()
 	}
 	if c == nil || answer.Index != c.index || !slices.Contains(ctl.unanswered(), store) || slices.Contains(c.missed, store) {

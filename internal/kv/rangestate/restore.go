@@ -56,11 +56,11 @@ func (s State) WhyClosed(r *seampb.Request) string {
 		return ""
 	case s.Phase() != seampb.Restoration_REVIEW:
 		return `the cluster is closed until "seam restore" has finished`
-	case r.Admin, Finishes(r.Write.GetStep()):
+	case r.Admin, finishes(r.Write.GetStep()):
 		return ""
 	}
 	return `the cluster has been restored, and serves only administrators until "seam open"`
 }
 
-// Finishes reports whether a step takes no locks, and so can only finish what has been begun.
-func Finishes(step *seampb.SessionStep) bool { return step != nil && len(step.Locks) == 0 }
+// finishes reports whether a step takes no locks, and so can only finish what has been begun.
+func finishes(step *seampb.SessionStep) bool { return step != nil && len(step.Locks) == 0 }

@@ -36,6 +36,9 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 	}
 }
 
+// CompareInherited is that of the consistency.Checker. Call it on the worker.
+func (r *Replica) CompareInherited(mayAsk func() bool) { r.checker.CompareInherited(mayAsk) }
+
 // PeerChanged tells the replica of a change in a store's health. Call it on the worker.
 func (r *Replica) PeerChanged(c peers.Change) {
 	if r.raft.PeerChanged(c) {

@@ -50,8 +50,6 @@ type Config struct {
 	BadPage error
 	// Spared, if set, reports whether the ranges have just confirmed that they can do without the store.
 	Spared func() bool
-	// ComparesInherited promises calls of Compared, and makes the replicas of an earlier release wait for them. Only tests with no node leave it unset.
-	ComparesInherited bool
 	// SystemPolled promises calls of AdoptSystem, and makes collection wait for them. Only tests that have no pins leave it unset.
 	SystemPolled bool
 	// Seed must be fresh randomness at each start.

@@ -124,6 +124,7 @@ func (c *control) tick() {
 	s.confirmer.Expire(c.now)
 	c.receiver.Tick()
 	s.relieveLog()
+	c.compareInherited()
 	if c.ticks++; c.ticks%checkpointTicks == 0 {
 		s.syncEngine(true)
 	}

@@ -108,3 +108,9 @@ func (q *jobQueue) close() {
 		job.Close()
 	}
 }
+
+func (q *jobQueue) waitingDigests() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.resting)
+}

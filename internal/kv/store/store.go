@@ -90,8 +90,7 @@ type Store struct {
 	visitors atomic.Int64
 
 	installed, subsumed, collected atomic.Uint64
-	// inherits is set if the store opened with replicas to compare (inherit.go).
-	inherits bool
+	inheritance                    inheritance
 }
 
 // Open opens the store in a folder. An empty folder becomes a new store with a

@@ -1299,7 +1299,7 @@ type Values struct {
 	ReadAt    int64  `protobuf:"fixed64,6,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	// In an answer: the hashes in the order of their keys.
 	Hashes []uint64 `protobuf:"fixed64,7,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	// In an answer: a hash of the records of request IDs after requests_after, up to written_by. Before version.Strict it may be left out.
+	// In an answer: a hash of the records of request IDs after requests_after, up to written_by.
 	Requests *uint64 `protobuf:"fixed64,9,opt,name=requests,proto3,oneof" json:"requests,omitempty"`
 	// An answer may begin later.
 	RequestsAfter int64 `protobuf:"fixed64,10,opt,name=requests_after,json=requestsAfter,proto3" json:"requests_after,omitempty"`
@@ -1409,7 +1409,9 @@ type Digest struct {
 	Missed bool   `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
 	Sum    uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	// In an answer: the replica's store, and those of its Lineage.
-	Sources       []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	Sources []uint64 `protobuf:"varint,60,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	// With no index: the replica answers nothing until there has been a check.
+	Urgent        bool `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1472,13 @@ func (x *Digest) GetSources() []uint64 {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *Digest) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 // MergeTerms is one side's facts about a merge under discussion.
@@ -2338,12 +2347,13 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\brequests\x18\t \x01(\x06H\x00R\brequests\x88\x01\x01\x12%\n" +
 	"\x0erequests_after\x18\n" +
 	" \x01(\x10R\rrequestsAfterB\v\n" +
-	"\t_requestsJ\x04\b\b\x10\t\"h\n" +
+	"\t_requestsJ\x04\b\b\x10\t\"\x80\x01\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\bR\x06missed\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x18\n" +
-	"\asources\x18< \x03(\x04R\asourcesJ\x04\b\x04\x10\x05\"\xbc\x02\n" +
+	"\asources\x18< \x03(\x04R\asources\x12\x16\n" +
+	"\x06urgent\x18\x05 \x01(\bR\x06urgentJ\x04\b\x04\x10\x05\"\xbc\x02\n" +
 	"\n" +
 	"MergeTerms\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x1d\n" +

@@ -322,6 +322,7 @@ func (m *Digest) CloneVT() *Digest {
 	r.Index = m.Index
 	r.Missed = m.Missed
 	r.Sum = m.Sum
+	r.Urgent = m.Urgent
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1099,6 +1100,9 @@ func (this *Digest) EqualVT(that *Digest) bool {
 		return false
 	}
 	if this.Sum != that.Sum {
+		return false
+	}
+	if this.Urgent != that.Urgent {
 		return false
 	}
 	if len(this.Sources) != len(that.Sources) {
@@ -2684,6 +2688,16 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Urgent {
+		i--
+		if m.Urgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Sum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sum))
@@ -3888,6 +3902,9 @@ func (m *Digest) SizeVT() (n int) {
 	}
 	if m.Sum != 0 {
 		n += 9
+	}
+	if m.Urgent {
+		n += 2
 	}
 	if len(m.Sources) > 0 {
 		l = 0
@@ -7394,6 +7411,26 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		case 60:
 			if wireType == 0 {
 				var v uint64
@@ -12423,6 +12460,26 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		case 60:
 			if wireType == 0 {
 				var v uint64

@@ -38,7 +38,7 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 		return errRangeOp
 	case req.Read.GetChanges().GetRecords() && !inside:
 		return errRecords
-	case changesRange(op) && g.Role != certs.Admin && !(inside && op.Kind == seampb.RangeOp_CHECK):
+	case changesRange(op) && g.Role != certs.Admin:
 		return errRangeOp
 	case req.Mixed():
 		return errAmbiguous

@@ -71,6 +71,11 @@ func TestRequestIDThatWasSwappedBeforeTheUpgradeIsFound(t *testing.T) {
 	upgradeWithAForeignRecord(t, mvcc.NamedRecord)
 }
 
+func TestRecordOfACallThatWasSwappedBeforeTheUpgradeIsFound(t *testing.T) {
+	t.Parallel()
+	upgradeWithAForeignRecord(t, mvcc.AttemptRecord)
+}
+
 func upgradeWithAForeignRecord(t *testing.T, kind mvcc.RecordKind) {
 	dir := t.TempDir()
 	unpack(t, "ef3e152a/spans", vfs.Default, dir)

@@ -8,7 +8,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/controller"
-	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -284,16 +283,9 @@ func answersBlindly(w *seampb.Write) bool {
 	return w.Kind() == seampb.MutationWrite && m.Kind == seampb.Mutation_PUT && len(m.Conditions) == 0 && !w.WantPrevious && !w.Replay && len(w.RequestId) == 0
 }
 
-// withholds reports whether a request must wait until the replica has been compared with a peer.
-// A lock or a restore keeps that from being done, so they may be finished.
+// withholds reports whether a request must wait until the replica has matched a peer.
 func (r *Reader) withholds(v *lifecycle.View, request *seampb.Request) bool {
-	if !r.env.Inherited.Overlaps(v.Span) {
-		return false
-	} else if w := request.Write; w != nil {
-		return w.Kind() != seampb.LoadWrite && !rangestate.Finishes(w.Step)
-	}
-	compares := request.Admin && request.Read.GetThorough() && request.Read.Shape == seampb.Read_CHANGES
-	return request.Read != nil && !answersInDispute(request.Read) && !compares
+	return r.env.Inherited.Overlaps(v.Span) && (request.Write != nil || request.Read != nil && !answersInDispute(request.Read))
 }
 
 const whyDisputed = "its replicas hold different data, and nothing shows which is right"

@@ -3,6 +3,7 @@ package consistency
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -28,7 +29,10 @@ type Checker struct {
 	// digest is of the last check that was taken up. It has no sum while digesting is set, to that job's urgency.
 	digest    *wire.Digest
 	digesting storeenv.Urgency
-	keeping   keeping
+	// matching and mayAskAt are for data that an earlier release has left (inherit.go).
+	matching matching
+	mayAskAt time.Duration
+	keeping  keeping
 	// noCopy is set while the replica owes a copy of its data that it cannot keep.
 	noCopy atomic.Bool
 	// contradicted are the stores whose snapshots the present data has refused.
@@ -40,6 +44,9 @@ func (c *Checker) Step(m *wire.Control) bool {
 	switch {
 	case m.DigestQuestion != nil:
 		c.answerDigest(m.Origin, m.DigestQuestion)
+	case m.DigestAnswer != nil:
+		c.matchDigest(m.Origin, m.DigestAnswer)
+		return false // a leader needs it too
 	case m.SourcesQuestion:
 		c.tell(m.Origin, c.rangeID, &wire.Control{SourcesAnswer: &wire.Digest{Sources: c.Sources()}})
 	case m.DigestAgreed != nil:
@@ -156,6 +163,7 @@ func (c *Checker) TakeDigest() {
 	}})
 	if queued {
 		c.digest, c.digesting, c.lineage.answered = digest, urgency, digest
+		c.matching = matching{span: c.machine.Span(), until: c.host.Now() + matchPatience}
 	}
 }
 
