@@ -266,7 +266,7 @@ func encodeFile(version byte, body []byte) []byte {
 func writeFile(disk vfs.FS, dir, name string, m message) error {
 	path := disk.PathJoin(dir, name)
 	return diskfile.ReplaceWith(disk, path, path+".new", func(f vfs.File) ([]byte, error) {
-		if records, ok := m.(*Records); ok {
+		if records, ok := m.(*Records); ok && records.File != copiedFile { // a copy stays one until its store has run
 			records.File = fileID(f)
 		}
 		body, err := m.MarshalVT()
