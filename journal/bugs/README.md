@@ -413,7 +413,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A write that gave no birth could apply again, however late it came](bug-birthless-write.md) | |
 | [A replica applied an entry that it knew to be damaged](bug-damaged-entry-was-applied.md) | |
 | [A current scan could starve for good on three nodes](bug-starved-scans.md) | |
-| [Seam had seen that replicas differed, or had not compared a copy, and went on](bug-wrong-replica-served-on.md) | `wrong-replica-serves`, `wrong-replica-refills-others` |
+| [Seam had seen that replicas differed, or had not compared a copy, and went on](bug-wrong-replica-served-on.md) | `wrong-replica-refills-others` |
 | [A span delete took the ID of a write that had spilled](bug-span-delete-took-a-spilled-id.md) | |
 | [A forced removal went by members that the log had changed](bug-forced-removal-on-stale-members.md) | |
 | [A table from a copy of the same store could pass for its own](bug-table-of-a-copy.md) | |
@@ -543,7 +543,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A left half waits for a right half that has lost its majority](bug-neighbor-waits-for-lost-range.md) | `neighbor-waits-for-lost-range` |
 | [A new leader undid a change of the number of replicas](bug-new-leader-undid-a-setting.md) | |
 | [A halted replica stayed, and a senseless record ended its node](bug-nonsense-needed-an-operator.md) | |
-| [A wrong leader that was elected again overwrote the replica that had contradicted it](bug-objection-forgotten.md) | `dispute-behind-reboot`, `wrong-replica-serves` |
+| [A wrong leader that was elected again overwrote the replica that had contradicted it](bug-objection-forgotten.md) | `dispute-behind-reboot` |
 | [A wrong leader overwrote the replica that had contradicted it](bug-objector-overwritten.md) | `dispute-behind-reboot` |
 | [An upgraded node was ready while it withheld a range](bug-ready-with-a-stalled-comparison.md) | |
 | [A range that was slow to read held a damaged store for ever](bug-slow-range-held-a-store.md) | |

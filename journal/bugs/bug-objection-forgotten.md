@@ -27,5 +27,4 @@ The test is `TestObjectorIsNotRefilledByALeaderThatHasForgottenIt`, in which bot
 
 The independent test of the core met the same on real processes, where the leader had only lost its term, as the objector was killed or rebooted. In both cases the objector is no longer refilled.
 
-**What is left** is part of `wrong-replica-serves`. The leader itself still forgets, and answers until the objector returns and objects again. Those runs showed such reads.
-It could log an objection without waiting for a quorum, or save it as the objector does. Neither was tried.
+The leader itself still forgot, and answered until the objector returned and objected again. Those runs showed such reads. It now [saves the difference](bug-wrong-replica-served-on.md#a-replica-forgot-a-difference-with-its-term), as the objector does.

@@ -33,6 +33,7 @@ Every other figure that could come from one half, or from before the tail, was t
 | Whether a source is in doubt from an earlier salvage, and since when | **It was the left half's too.** A merge is refused if the doubts differ, but a lost part can raise one afterwards. The files were right, since they take it after the tail, but the report could call the span sound. |
 | A doubt that the tail itself raises, by a lost part or the end of a load | **It was left out of the report** in the same way. It now counts, from a borrowed log too. |
 | A source's live bytes | They were the left half's. That only made a file larger than planned. |
+| The stores whose snapshots a replica has contradicted | **A merge dropped the right half's, and a split gave the right half none.** See [the wrong replica](bug-wrong-replica-served-on.md#a-replica-forgot-a-difference-with-its-term). |
 | A source's support, failed checks and batches | They are right. Only a steady range can freeze, and the replay shows the right half's batches as committed. |
 | The thresholds, tombstones, locks and `Suspect` of a merged range | They are right, in a replica and in a salvage, since both call `eval.State.Join`. |
 | The marks by which request IDs age | A merge keeps the left half's. That is safe, since the cluster's clock must agree before anything expires. |

@@ -1,8 +1,6 @@
 # Seam had seen that replicas differed, or had not compared a copy, and went on
 
-This bug is open.
-
-[What is left](#still-open) is the time until a difference is seen, and `wrong-replica-refills-others`, which has no fix.
+[What is left](#still-open) is the time until a difference is seen, and a wrong replica that refills all the others. Both are edges of the fault model.
 
 **Who found it.** These were admitted limits, which the list of known wrong answers named. Each takes bad memory or a bug first.
 
@@ -62,6 +60,28 @@ A replica's view now says whether it knows of any difference: in the leader's me
 To refuse those too was tried. It prevents no wrong answer, and four fault tests rely on them.
 
 The cost is that a range with a wrong follower also stops until the verdict. The tests are `TestWrongLeaderAnswersNothingUntilAnObjectionCommits`, which was the expected failure, and `TestWrongLeaderAnswersNothingOnceTwoDigestsDiffer`.
+
+## A replica forgot a difference with its term
+
+Until the log had a difference, only the leader's controller did, and that ends with the term. If the next leader replaced the entry, or there had been none, the wrong replica served again.
+A replica that had itself refused a snapshot, or contradicted a later range, went on answering reads of the past, though it may have been the wrong one.
+
+The replica now keeps the two stores in its lineage record, which it syncs, until its applied state has a difference or a verdict. The controller has no copy of its own.
+
+| event | what becomes of it |
+| --- | --- |
+| A new term, or a restart | It stays. A follower also takes it from its log at each new term, before that entry can be replaced, which takes five voters or a leader that loses its unsynced log. |
+| Another replica leads | It is told again and again, and logs it. Without that the replica would be silent until the next check, an hour later on average. |
+| A split or a merge | Both halves get it, and a merged range gets either half's. So do the stores whose snapshots were contradicted, which a merge had taken from the left half alone. |
+| One of the two stores has left the range | Another voter stands in for it. The controller used to drop the difference, and the one that stayed may be the wrong one. |
+| A snapshot | It goes with the data. To keep it would ask for a second verdict among replicas that are by then all copies, which can only end in a dispute. For the same reason a leader ignores the word of a replica that is behind, or of another generation. |
+| A salvage | The span is in doubt from any time, as with a logged difference. |
+
+The record's field and the message's are ones that release 0.3 ignores. The message also asks for a check, which such a leader does understand, so it needs no cluster version.
+If that leader's check finds no difference it logs nothing, and the replica stays silent until this release leads.
+
+The cost is one sync for each replica that learns of a difference. The tests are in `scenario/difference_test.go`, and `TestDifferenceThatOnlyAReplicaKnowsOfLeavesNoSpanSound`.
+The expected failure of `wrong-replica-serves` demanded that a wrong replica be silent before anything had compared it. That is the first edge below, so the test was deleted.
 
 ## Still open
 

@@ -94,27 +94,48 @@ func (ctl *Controller) canDigest(store uint64) bool {
 
 // sawDifference reports whether two voters are known to differ, with no verdict yet.
 func (ctl *Controller) sawDifference() bool {
-	return len(ctl.differing) > 0 || len(ctl.state().Differing) > 0
+	return ctl.replica.Difference() != nil || len(ctl.state().Differing) > 0
 }
 
-// HasUnloggedDifference reports whether only the leader may know of one.
-func (ctl *Controller) HasUnloggedDifference() bool { return len(ctl.differing) > 0 }
-
-// setDiffering takes effect on reads at once.
-func (ctl *Controller) setDiffering(pair []*wire.Party) {
-	if len(pair)+len(ctl.differing) > 0 {
-		ctl.differing = pair
-		ctl.replica.Publish()
+// takeReport is told of a difference that a follower has kept from an earlier term. One that is behind may have missed its verdict.
+func (ctl *Controller) takeReport(store uint64, d *wire.Change) {
+	m := ctl.desc().OnStore(store)
+	if m != nil && len(d.Differing) == 2 && d.Generation == ctl.desc().Generation && ctl.replicator.CaughtUp(m.Replica) {
+		ctl.takeUpDifference(d.CloneVT().Differing)
 	}
+}
+
+// takeUpDifference sets about logging one, unless another is known, and reports whether the state has that or a verdict.
+func (ctl *Controller) takeUpDifference(pair []*wire.Party) (logged bool) {
+	if s := ctl.state(); s.UnderVerdict() || len(s.Differing) > 0 {
+		return true
+	}
+	if !ctl.sawDifference() {
+		ctl.check = nil
+		ctl.replica.NoteDifference(pair)
+		ctl.ReconcileIn(0)
+	}
+	return false
+}
+
+// amongVoters returns a difference as the log can have it. It may date from other members, or from a range that has
+// merged into this one. Another voter stands in for a store that has left, so that the one which stays is still compared.
+func (ctl *Controller) amongVoters(pair []*wire.Party) []*wire.Party {
+	desc := ctl.desc()
+	rank := func(store uint64) int {
+		return slices.Index([]bool{store == pair[0].Store, store == pair[1].Store, ctl.canDigest(store), true}, true)
+	}
+	voters := desc.Voters()
+	slices.SortStableFunc(voters, func(a, b uint64) int { return cmp.Compare(rank(a), rank(b)) })
+	if rangestate.IsObjection(pair, voters[0], voters[1]) {
+		return rangestate.Objection(desc.OnStore(voters[0]), desc.OnStore(voters[1]))
+	}
+	return rangestate.Opposed(desc.OnStore(voters[0]), desc.OnStore(voters[1]))
 }
 
 // seekVerdict reports whether one is owed. Any other change to the range would spoil it.
 func (ctl *Controller) seekVerdict() bool {
 	s := ctl.state()
-	left := func(p *wire.Party) bool { return !slices.Contains(s.Range.Voters(), p.Store) }
-	if len(s.Differing) > 0 || s.UnderVerdict() || slices.ContainsFunc(ctl.differing, left) {
-		ctl.setDiffering(nil)
-	}
 	if !ctl.sawDifference() || s.Range.Joint() {
 		return false
 	}
@@ -123,7 +144,7 @@ func (ctl *Controller) seekVerdict() bool {
 	case c != nil && ctl.heardAll(c):
 		ctl.judge(c)
 	case len(s.Differing) == 0:
-		ctl.propose(&wire.Change{Generation: s.Range.Generation, Differing: ctl.differing})
+		ctl.propose(&wire.Change{Generation: s.Range.Generation, Differing: ctl.amongVoters(ctl.replica.Difference())})
 	case c == nil:
 		ctl.proposeCheck(true, tieTimeout)
 	case ctl.clock.Now() >= c.until, len(ctl.unanswered()) == len(c.missed), c.second && len(ctl.awaited()) == 0:
@@ -171,15 +192,7 @@ func (ctl *Controller) beginCheck() bool {
 // TakeDifference is told that a voter answers otherwise than the leader. It reports whether the log
 // has a difference or a verdict yet, since nothing less would outlast this leader.
 func (ctl *Controller) TakeDifference(other *seampb.Member) (logged bool) {
-	if s := ctl.state(); s.UnderVerdict() || len(s.Differing) > 0 {
-		return true
-	}
-	if !ctl.sawDifference() {
-		ctl.check = nil
-		ctl.setDiffering(rangestate.Opposed(ctl.desc().OnStore(ctl.env.Store), other))
-		ctl.ReconcileIn(0)
-	}
-	return false
+	return ctl.takeUpDifference(rangestate.Opposed(ctl.desc().OnStore(ctl.env.Store), other))
 }
 
 // proposeCheck replaces any open check, and reports whether it could.
@@ -235,7 +248,7 @@ func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 	}
 	for _, m := range desc.Members {
 		if other := c.answers[m.Store]; other != nil && !answer.Missed && other.Sum != answer.Sum && !ctl.state().Disputed && !ctl.sawDifference() {
-			ctl.setDiffering(rangestate.Opposed(m, desc.OnStore(store)))
+			ctl.replica.NoteDifference(rangestate.Opposed(m, desc.OnStore(store)))
 			ctl.meter.checkAt = ctl.clock.Now()
 			c.until = min(c.until, ctl.clock.Now()+tieTimeout)
 		}
@@ -268,9 +281,7 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 		return false
 	}
 	ctl.keptBy = nil
-	if ctl.propose(verdict) {
-		ctl.setDiffering(nil)
-	}
+	ctl.propose(verdict)
 	ctl.meter.checkAt = ctl.clock.Now() // in case the entry comes to nothing
 	return true
 }

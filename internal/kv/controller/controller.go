@@ -92,8 +92,10 @@ type Range interface {
 	FlushWrites()
 	RetryCalls()
 	CollectIfObsolete()
-	// Publish renews the view that reads go by.
-	Publish()
+
+	// Difference returns two stores that the replica knows to differ, until its state has that. NoteDifference stops reads at once.
+	Difference() []*wire.Party
+	NoteDifference([]*wire.Party)
 }
 
 // Host is the leader's store.
@@ -189,9 +191,7 @@ type Controller struct {
 	check       *consistencyCheck
 	// checkingSince is when the first of the checks began that have not ended, or 0.
 	checkingSince time.Duration
-	// differing are two voters that have been seen to differ, until the log has that.
-	differing []*wire.Party
-	vouching  vouching
+	vouching      vouching
 	// sources are what each store has said of its data's since the last snapshot.
 	sources map[uint64]*wire.Digest
 	// objector is the store that last refused a snapshot, since its own data differs, until there is a verdict.
@@ -227,6 +227,8 @@ func (ctl *Controller) Step(c *wire.Control) {
 		ctl.takeFreezeRefusal(c.FreezeRefused)
 	case c.Thaw != nil:
 		ctl.proposeThaw(c.Origin, c.Thaw)
+	case c.Difference != nil:
+		ctl.takeReport(c.Origin, c.Difference)
 	case c.DigestAnswer != nil:
 		ctl.takeDigest(c.Origin, c.DigestAnswer)
 	case c.SourcesAnswer != nil:

@@ -50,7 +50,7 @@ func (f *fake) ProposeChange(c *wire.Change) (uint64, bool) {
 
 func (f *fake) State() rangestate.State { return f.state }
 func (*fake) CollectIfObsolete()        {}
-func (*fake) Publish()                  {}
+func (*fake) Difference() []*wire.Party { return nil }
 func (*fake) FlushSeals()               {}
 
 func (f *fake) FrozenRight(*wire.Attempt) *wire.Commit {

@@ -152,7 +152,7 @@ func (ctl *Controller) TakeObjection(store uint64) {
 	ctl.logger().Error("replicas hold different data, so one has refused a snapshot", "store", store)
 	if ctl.objector = store; !ctl.sawDifference() {
 		ctl.check = nil
-		ctl.setDiffering(rangestate.Objection(own, other))
+		ctl.replica.NoteDifference(rangestate.Objection(own, other))
 	}
 	ctl.ReconcileIn(0)
 }

@@ -43,6 +43,8 @@ func (r *Replica) Apply(b *mvcc.Batch) error {
 		}
 		if e.Change == nil && e.Writes == nil {
 			r.checker.NoteTerm()
+		} else if e.Change != nil {
+			r.checker.NoteChange()
 		}
 		if e.Change.GetCheck() {
 			r.checker.NoteCheck(e.Change)

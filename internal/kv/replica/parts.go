@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"iter"
+	"time"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -21,9 +24,12 @@ func (c forController) SizeStale() bool         { return c.r.machine.SizeStale()
 func (c forController) SplitsAsked() [][]byte   { return c.r.requests.SplitsAsked() }
 func (c forController) RefuseMerges(why string) { c.r.requests.RefuseMerges(why) }
 func (c forController) HasRoomToSplit() bool    { return c.r.requests.HasRoomToSplit() }
-func (c forController) Publish()                { c.r.publish() }
 func (c forController) RetryCalls()             { c.r.requests.Unpark() }
 func (c forController) CollectIfObsolete()      { c.r.collectIfObsolete() }
+
+func (c forController) Difference() []*wire.Party { return c.r.checker.Difference() }
+
+func (c forController) NoteDifference(pair []*wire.Party) { c.r.checker.NoteDifference(pair) }
 
 func (c forController) Fenced() bool { return c.r.requests.Fenced() }
 
@@ -54,6 +60,9 @@ func (c forController) FindSplit(halveLive func() bool, report func(*wire.Split,
 type forConsistency struct{ r *Replica }
 
 func (o forConsistency) Pin(span keys.Span) (*mvcc.View, bool) { return o.r.pinSpan(span) }
+func (o forConsistency) LoggedChanges() iter.Seq[*wire.Change] { return o.r.raft.Log().Changes() }
+func (o forConsistency) Publish()                              { o.r.publish() }
+func (o forConsistency) WakeIn(d time.Duration)                { o.r.clock.WakeIn(d) }
 func (o forConsistency) CollectIfObsolete()                    { o.r.collectIfObsolete() }
 
 // forAdmission is the replica as admission.Owner, which documents the methods.

@@ -97,7 +97,7 @@ func (r *Replica) newView() *lifecycle.View {
 
 // contested does not wait for an entry to commit, since a leader can answer reads without that.
 func (r *Replica) contested() bool {
-	contested := r.machine.State.Contested() || r.leading != nil && r.leading.HasUnloggedDifference()
+	contested := r.machine.State.Contested() || r.checker.Difference() != nil
 	for c := range r.raft.Log().Changes() {
 		contested = contested || rangestate.Contests(c, r.raft.ID())
 	}

@@ -53,6 +53,7 @@ func (r *Replica) Tick() {
 	}
 	r.meter.Sample(r.host.Now(), &r.env.Env)
 	r.requests.Expire()
+	r.checker.Tick()
 	r.gc.consider()
 	if r.raft.Tick() {
 		r.leading.Tick()
@@ -74,7 +75,6 @@ func (r *Replica) LogHasRoom() {
 type forRaft struct{ r *Replica }
 
 func (o forRaft) Schedule()                      { o.r.host.Schedule(o.r) }
-func (o forRaft) Publish()                       { o.r.publish() }
 func (o forRaft) Route() *seampb.Route           { return o.r.View().Route() }
 func (o forRaft) ProposeWaiting()                { o.r.requests.ProposeWaiting() }
 func (o forRaft) AdvanceTo(timestamp int64)      { o.r.requests.AdvanceTo(timestamp) }
@@ -82,6 +82,12 @@ func (o forRaft) CollectIfObsolete()             { o.r.collectIfObsolete() }
 func (o forRaft) SplitsFirst() bool              { return o.r.leading.SplitsFirst() }
 func (o forRaft) OfferSnapshot(store uint64)     { o.r.host.OfferSnapshot(o.r, store) }
 func (o forRaft) SnapshotSettled(installed bool) { o.r.leading.SnapshotSettled(installed) }
+
+// Publish is called at each new term, and so before its leader can replace an entry.
+func (o forRaft) Publish() {
+	o.r.checker.HoldLogged()
+	o.r.publish()
+}
 
 func (o forRaft) QuietFor() time.Duration {
 	return o.r.env.Pacing.QuietFor(o.r.env.Cluster(), o.r.host)

@@ -239,3 +239,14 @@ func TestDoubtThatATailRaisesIsTheSources(t *testing.T) {
 		}
 	}
 }
+
+func TestDifferenceThatOnlyAReplicaKnowsOfLeavesNoSpanSound(t *testing.T) {
+	knowing := func(generation uint64) *Replica {
+		r := copyOf(rangeOf(1, "", "", generation), 2)
+		r.Differs = true
+		return r
+	}
+	long := func() *Replica { return copyOf(rangeOf(1, "", "", 5), 2, nil) }
+	expectPlan(t, "one knows", "- UNRECORDED s2 r1 @11", store(1, knowing(5)), store(2, long()))
+	expectPlan(t, "it has missed the repair", "- SOUND s2 r1 @11", store(1, knowing(4)), store(2, long()), store(3, long()))
+}

@@ -284,7 +284,9 @@ type Replica struct {
 	InDoubt bool  `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	Intact  int64 `protobuf:"fixed64,9,opt,name=intact,proto3" json:"intact,omitempty"`
 	// Set by the plan, if it takes more than its own log to reach usable.
-	Recipe        *Recipe `protobuf:"bytes,11,opt,name=recipe,proto3" json:"recipe,omitempty"`
+	Recipe *Recipe `protobuf:"bytes,11,opt,name=recipe,proto3" json:"recipe,omitempty"`
+	// It knows of a difference between the range's replicas, which its state does not have yet.
+	Differs       bool `protobuf:"varint,12,opt,name=differs,proto3" json:"differs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *Replica) GetRecipe() *Recipe {
 		return x.Recipe
 	}
 	return nil
+}
+
+func (x *Replica) GetDiffers() bool {
+	if x != nil {
+		return x.Differs
+	}
+	return false
 }
 
 // Stretch is consecutive entries that a range's log has held together.
@@ -1200,7 +1209,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\tstretches\x18\x11 \x03(\v2\x18.seam.salvage.v1.StretchR\tstretches\x1a:\n" +
 	"\fRemovedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x06stages\x18\x02 \x03(\v2\x16.seam.salvage.v1.StageR\x06stages\x12\x1c\n" +
@@ -1212,7 +1221,8 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"live_bytes\x18\a \x01(\x03R\tliveBytes\x12\x19\n" +
 	"\bin_doubt\x18\b \x01(\bR\ainDoubt\x12\x16\n" +
 	"\x06intact\x18\t \x01(\x10R\x06intact\x12/\n" +
-	"\x06recipe\x18\v \x01(\v2\x17.seam.salvage.v1.RecipeR\x06recipeJ\x04\b\n" +
+	"\x06recipe\x18\v \x01(\v2\x17.seam.salvage.v1.RecipeR\x06recipe\x12\x18\n" +
+	"\adiffers\x18\f \x01(\bR\adiffersJ\x04\b\n" +
 	"\x10\v\"\xa6\x01\n" +
 	"\aStretch\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x120\n" +

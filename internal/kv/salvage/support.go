@@ -86,7 +86,7 @@ func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 		return verdict{Support_MINORITY, whyInexact}
 	case p.outdated:
 		return verdict{Support_UNRECORDED, "old copies of disks were taken for sound"}
-	case state.Disputed || len(state.Differing) > 0:
+	case p.contested(state):
 		return verdict{Support_UNRECORDED, "its replicas differ, and nothing shows which is right"}
 	case !c.hasMajority(inFull):
 		return verdict{Support_UNRECORDED, "its majority needs a node that has rebooted: nothing is missing, unless that disk is an old copy"}
@@ -109,10 +109,16 @@ func (p *planner) complete(c *candidate) int64 {
 	// Only old copies make a majority that has missed a change, unless that is a merge for which they froze.
 	forked := state.Frozen == nil && p.superseded(state.Range) && state.Range.HasMajority(missed)
 	loading := c.Stages[0].State.Restoration.GetPhase() == seampb.Restoration_LOADING || state.Restoration.GetPhase() == seampb.Restoration_LOADING
-	if p.outdated || forked || loading || c.wrong || state.Disputed || len(state.Differing) > 0 {
+	if p.outdated || forked || loading || c.wrong || p.contested(state) {
 		return 0
 	}
 	return c.Complete
+}
+
+// contested reports whether a range's replicas are known to differ, with no verdict. A replica's word counts until a repair raises the generation.
+func (p *planner) contested(state *wire.RangeState) bool {
+	knows := func(r *candidate) bool { return r.Differs && r.final().Range.Generation == state.Range.Generation }
+	return state.Disputed || len(state.Differing) > 0 || len(state.Diverged) == 0 && slices.ContainsFunc(p.replicas[state.Range.Id], knows)
 }
 
 // records returns a member's committed incarnation, which may be 0, and any that are logged in its place.

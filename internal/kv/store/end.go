@@ -146,7 +146,7 @@ func describe(v *salvage.Survivor, r *replica.Replica) error {
 	}
 	described := &salvage.Replica{
 		Id: r.ID(), Committed: raft.Committed(), Last: &wire.Position{}, LiveBytes: view.Sizes().Live,
-		Complete: view.Locks.Resolved(view.Closed()), InDoubt: view.Recall.InDoubt(), Intact: view.Recall.Intact,
+		Complete: view.Locks.Resolved(view.Closed()), InDoubt: view.Recall.InDoubt(), Intact: view.Recall.Intact, Differs: r.KnowsOfDifference(),
 	}
 	described.Last.Term, described.Last.Index = raft.Log().End()
 	tail, err := raft.Log().Unapplied()

@@ -1061,6 +1061,8 @@ type Control struct {
 	// From the leader to a voter, and its answer, which has only the sources.
 	SourcesQuestion bool    `protobuf:"varint,75,opt,name=sources_question,json=sourcesQuestion,proto3" json:"sources_question,omitempty"`
 	SourcesAnswer   *Digest `protobuf:"bytes,76,opt,name=sources_answer,json=sourcesAnswer,proto3" json:"sources_answer,omitempty"`
+	// To the leader: a difference that the log lacks, and the sender's generation.
+	Difference *Change `protobuf:"bytes,81,opt,name=difference,proto3" json:"difference,omitempty"`
 	// From a voter's store that has no replica yet to another, and its answer to the process that asked.
 	CustodyQuestion *Custody `protobuf:"bytes,63,opt,name=custody_question,json=custodyQuestion,proto3" json:"custody_question,omitempty"`
 	CustodyAnswer   *Custody `protobuf:"bytes,64,opt,name=custody_answer,json=custodyAnswer,proto3" json:"custody_answer,omitempty"`
@@ -1240,6 +1242,13 @@ func (x *Control) GetSourcesQuestion() bool {
 func (x *Control) GetSourcesAnswer() *Digest {
 	if x != nil {
 		return x.SourcesAnswer
+	}
+	return nil
+}
+
+func (x *Control) GetDifference() *Change {
+	if x != nil {
+		return x.Difference
 	}
 	return nil
 }
@@ -2302,8 +2311,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\alearner\x18\x1e \x01(\bR\alearner\"\xd2\n" +
-	"\n" +
+	"\alearner\x18\x1e \x01(\bR\alearner\"\x88\v\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
 	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12=\n" +
@@ -2326,7 +2334,10 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\tkeep_copy\x18= \x01(\x04R\bkeepCopy\x12\x1b\n" +
 	"\tcopy_kept\x18> \x01(\x04R\bcopyKept\x12)\n" +
 	"\x10sources_question\x18K \x01(\bR\x0fsourcesQuestion\x12;\n" +
-	"\x0esources_answer\x18L \x01(\v2\x14.seam.wire.v1.DigestR\rsourcesAnswer\x12@\n" +
+	"\x0esources_answer\x18L \x01(\v2\x14.seam.wire.v1.DigestR\rsourcesAnswer\x124\n" +
+	"\n" +
+	"difference\x18Q \x01(\v2\x14.seam.wire.v1.ChangeR\n" +
+	"difference\x12@\n" +
 	"\x10custody_question\x18? \x01(\v2\x15.seam.wire.v1.CustodyR\x0fcustodyQuestion\x12<\n" +
 	"\x0ecustody_answer\x18@ \x01(\v2\x15.seam.wire.v1.CustodyR\rcustodyAnswer\x12=\n" +
 	"\x0fvalues_question\x18M \x01(\v2\x14.seam.wire.v1.ValuesR\x0evaluesQuestion\x129\n" +
@@ -2463,9 +2474,10 @@ var file_internal_kv_wire_peer_proto_goTypes = []any{
 	(*Reach)(nil),             // 18: seam.wire.v1.Reach
 	(*seampb.Route)(nil),      // 19: seam.v1.Route
 	(*Attempt)(nil),           // 20: seam.wire.v1.Attempt
-	(*seampb.Descriptor)(nil), // 21: seam.v1.Descriptor
-	(*RangeState)(nil),        // 22: seam.wire.v1.RangeState
-	(*Progress)(nil),          // 23: seam.wire.v1.Progress
+	(*Change)(nil),            // 21: seam.wire.v1.Change
+	(*seampb.Descriptor)(nil), // 22: seam.v1.Descriptor
+	(*RangeState)(nil),        // 23: seam.wire.v1.RangeState
+	(*Progress)(nil),          // 24: seam.wire.v1.Progress
 }
 var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	4,  // 0: seam.wire.v1.Batch.pace:type_name -> seam.wire.v1.Pace
@@ -2493,23 +2505,24 @@ var file_internal_kv_wire_peer_proto_depIdxs = []int32{
 	9,  // 22: seam.wire.v1.Control.digest_answer:type_name -> seam.wire.v1.Digest
 	9,  // 23: seam.wire.v1.Control.digest_agreed:type_name -> seam.wire.v1.Digest
 	9,  // 24: seam.wire.v1.Control.sources_answer:type_name -> seam.wire.v1.Digest
-	12, // 25: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
-	12, // 26: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
-	8,  // 27: seam.wire.v1.Control.values_question:type_name -> seam.wire.v1.Values
-	8,  // 28: seam.wire.v1.Control.values_answer:type_name -> seam.wire.v1.Values
-	8,  // 29: seam.wire.v1.Control.objection:type_name -> seam.wire.v1.Values
-	8,  // 30: seam.wire.v1.Control.objection_heard:type_name -> seam.wire.v1.Values
-	19, // 31: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
-	21, // 32: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
-	1,  // 33: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
-	16, // 34: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
-	22, // 35: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
-	23, // 36: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	21, // 25: seam.wire.v1.Control.difference:type_name -> seam.wire.v1.Change
+	12, // 26: seam.wire.v1.Control.custody_question:type_name -> seam.wire.v1.Custody
+	12, // 27: seam.wire.v1.Control.custody_answer:type_name -> seam.wire.v1.Custody
+	8,  // 28: seam.wire.v1.Control.values_question:type_name -> seam.wire.v1.Values
+	8,  // 29: seam.wire.v1.Control.values_answer:type_name -> seam.wire.v1.Values
+	8,  // 30: seam.wire.v1.Control.objection:type_name -> seam.wire.v1.Values
+	8,  // 31: seam.wire.v1.Control.objection_heard:type_name -> seam.wire.v1.Values
+	19, // 32: seam.wire.v1.MergeTerms.route:type_name -> seam.v1.Route
+	22, // 33: seam.wire.v1.Survey.range:type_name -> seam.v1.Descriptor
+	1,  // 34: seam.wire.v1.Transfer.kind:type_name -> seam.wire.v1.Transfer.Kind
+	16, // 35: seam.wire.v1.Transfer.header:type_name -> seam.wire.v1.SnapshotHeader
+	23, // 36: seam.wire.v1.SnapshotHeader.range_state:type_name -> seam.wire.v1.RangeState
+	24, // 37: seam.wire.v1.SnapshotHeader.progress:type_name -> seam.wire.v1.Progress
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_peer_proto_init() }

@@ -250,6 +250,7 @@ func (m *Control) CloneVT() *Control {
 	r.CopyKept = m.CopyKept
 	r.SourcesQuestion = m.SourcesQuestion
 	r.SourcesAnswer = m.SourcesAnswer.CloneVT()
+	r.Difference = m.Difference.CloneVT()
 	r.CustodyQuestion = m.CustodyQuestion.CloneVT()
 	r.CustodyAnswer = m.CustodyAnswer.CloneVT()
 	r.ValuesQuestion = m.ValuesQuestion.CloneVT()
@@ -1026,6 +1027,9 @@ func (this *Control) EqualVT(that *Control) bool {
 		return false
 	}
 	if !this.ObjectionHeard.EqualVT(that.ObjectionHeard) {
+		return false
+	}
+	if !this.Difference.EqualVT(that.Difference) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2263,6 +2267,18 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Difference != nil {
+		size, err := m.Difference.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.ObjectionHeard != nil {
 		size, err := m.ObjectionHeard.MarshalToSizedBufferVT(dAtA[:i])
@@ -3843,6 +3859,10 @@ func (m *Control) SizeVT() (n int) {
 	}
 	if m.ObjectionHeard != nil {
 		l = m.ObjectionHeard.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Difference != nil {
+		l = m.Difference.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7058,6 +7078,42 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				m.ObjectionHeard = &Values{}
 			}
 			if err := m.ObjectionHeard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Difference", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Difference == nil {
+				m.Difference = &Change{}
+			}
+			if err := m.Difference.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12113,6 +12169,42 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.ObjectionHeard = &Values{}
 			}
 			if err := m.ObjectionHeard.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Difference", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Difference == nil {
+				m.Difference = &Change{}
+			}
+			if err := m.Difference.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -992,7 +992,9 @@ type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Sources []uint64               `protobuf:"varint,1,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	// The stores whose snapshots this data has contradicted.
-	Contradicted  []uint64 `protobuf:"varint,2,rep,packed,name=contradicted,proto3" json:"contradicted,omitempty"`
+	Contradicted []uint64 `protobuf:"varint,2,rep,packed,name=contradicted,proto3" json:"contradicted,omitempty"`
+	// Two stores whose data is known to differ, until the replica's state says so.
+	Differing     []*Party `protobuf:"bytes,3,rep,name=differing,proto3" json:"differing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1039,13 @@ func (x *Lineage) GetSources() []uint64 {
 func (x *Lineage) GetContradicted() []uint64 {
 	if x != nil {
 		return x.Contradicted
+	}
+	return nil
+}
+
+func (x *Lineage) GetDiffering() []*Party {
+	if x != nil {
+		return x.Differing
 	}
 	return nil
 }
@@ -2317,10 +2326,11 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\adivided\x18) \x01(\bR\adivided\x12#\n" +
 	"\rdeleted_bytes\x18* \x01(\x03R\fdeletedBytes\x12#\n" +
 	"\rdeleted_since\x18+ \x01(\x10R\fdeletedSince\x12\x1b\n" +
-	"\tvacant_at\x18, \x01(\x10R\bvacantAtJ\x04\b?\x10@J\x04\bD\x10EJ\x04\bE\x10F\"G\n" +
+	"\tvacant_at\x18, \x01(\x10R\bvacantAtJ\x04\b?\x10@J\x04\bD\x10EJ\x04\bE\x10F\"z\n" +
 	"\aLineage\x12\x18\n" +
 	"\asources\x18\x01 \x03(\x04R\asources\x12\"\n" +
-	"\fcontradicted\x18\x02 \x03(\x04R\fcontradicted\"W\n" +
+	"\fcontradicted\x18\x02 \x03(\x04R\fcontradicted\x121\n" +
+	"\tdiffering\x18\x03 \x03(\v2\x13.seam.wire.v1.PartyR\tdiffering\"W\n" +
 	"\x10ReplicaTombstone\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12)\n" +
 	"\x05proof\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05proof\"x\n" +
@@ -2494,42 +2504,43 @@ var file_internal_kv_wire_state_proto_depIdxs = []int32{
 	6,  // 9: seam.wire.v1.RangeState.parties:type_name -> seam.wire.v1.Party
 	6,  // 10: seam.wire.v1.RangeState.differing:type_name -> seam.wire.v1.Party
 	25, // 11: seam.wire.v1.Incarnations.members:type_name -> seam.wire.v1.Incarnations.Member
-	26, // 12: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
-	26, // 13: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
-	4,  // 14: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
-	13, // 15: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
-	13, // 16: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
-	4,  // 17: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
-	29, // 18: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
-	20, // 19: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
-	26, // 20: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
-	13, // 21: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
-	21, // 22: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
-	13, // 23: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
-	13, // 24: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
-	13, // 25: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
-	19, // 26: seam.wire.v1.Change.restore:type_name -> seam.wire.v1.Restore
-	22, // 27: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
-	30, // 28: seam.wire.v1.Change.policy:type_name -> seam.v1.Policy
-	23, // 29: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
-	24, // 30: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
-	31, // 31: seam.wire.v1.Change.system:type_name -> seam.v1.SystemUpdate
-	7,  // 32: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
-	0,  // 33: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
-	6,  // 34: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
-	6,  // 35: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
-	18, // 36: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
-	27, // 37: seam.wire.v1.Restore.next:type_name -> seam.v1.Restoration
-	23, // 38: seam.wire.v1.Restore.thresholds:type_name -> seam.wire.v1.Thresholds
-	15, // 39: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
-	26, // 40: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
-	1,  // 41: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
-	8,  // 42: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	6,  // 12: seam.wire.v1.Lineage.differing:type_name -> seam.wire.v1.Party
+	26, // 13: seam.wire.v1.ReplicaTombstone.proof:type_name -> seam.v1.Descriptor
+	26, // 14: seam.wire.v1.OpenSplit.right:type_name -> seam.v1.Descriptor
+	4,  // 15: seam.wire.v1.OpenSplit.at:type_name -> seam.wire.v1.Position
+	13, // 16: seam.wire.v1.OpenMerge.attempt:type_name -> seam.wire.v1.Attempt
+	13, // 17: seam.wire.v1.Freeze.attempt:type_name -> seam.wire.v1.Attempt
+	4,  // 18: seam.wire.v1.Freeze.at:type_name -> seam.wire.v1.Position
+	29, // 19: seam.wire.v1.Writes.writes:type_name -> seam.v1.Write
+	20, // 20: seam.wire.v1.Change.split:type_name -> seam.wire.v1.Split
+	26, // 21: seam.wire.v1.Change.begin:type_name -> seam.v1.Descriptor
+	13, // 22: seam.wire.v1.Change.freeze:type_name -> seam.wire.v1.Attempt
+	21, // 23: seam.wire.v1.Change.commit:type_name -> seam.wire.v1.Commit
+	13, // 24: seam.wire.v1.Change.abort:type_name -> seam.wire.v1.Attempt
+	13, // 25: seam.wire.v1.Change.thaw:type_name -> seam.wire.v1.Attempt
+	13, // 26: seam.wire.v1.Change.close_merge:type_name -> seam.wire.v1.Attempt
+	19, // 27: seam.wire.v1.Change.restore:type_name -> seam.wire.v1.Restore
+	22, // 28: seam.wire.v1.Change.members:type_name -> seam.wire.v1.MemberChange
+	30, // 29: seam.wire.v1.Change.policy:type_name -> seam.v1.Policy
+	23, // 30: seam.wire.v1.Change.thresholds:type_name -> seam.wire.v1.Thresholds
+	24, // 31: seam.wire.v1.Change.grant_ids:type_name -> seam.wire.v1.IDRequest
+	31, // 32: seam.wire.v1.Change.system:type_name -> seam.v1.SystemUpdate
+	7,  // 33: seam.wire.v1.Change.record:type_name -> seam.wire.v1.Incarnations
+	0,  // 34: seam.wire.v1.Change.dispute:type_name -> seam.wire.v1.Change.Dispute
+	6,  // 35: seam.wire.v1.Change.parties:type_name -> seam.wire.v1.Party
+	6,  // 36: seam.wire.v1.Change.differing:type_name -> seam.wire.v1.Party
+	18, // 37: seam.wire.v1.Change.convert:type_name -> seam.wire.v1.Convert
+	27, // 38: seam.wire.v1.Restore.next:type_name -> seam.v1.Restoration
+	23, // 39: seam.wire.v1.Restore.thresholds:type_name -> seam.wire.v1.Thresholds
+	15, // 40: seam.wire.v1.Commit.freeze:type_name -> seam.wire.v1.Freeze
+	26, // 41: seam.wire.v1.Commit.right:type_name -> seam.v1.Descriptor
+	1,  // 42: seam.wire.v1.MemberChange.kind:type_name -> seam.wire.v1.MemberChange.Kind
+	8,  // 43: seam.wire.v1.Thresholds.request_marks:type_name -> seam.wire.v1.AgeMark
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_wire_state_proto_init() }

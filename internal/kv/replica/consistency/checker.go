@@ -37,6 +37,10 @@ type Checker struct {
 	noCopy atomic.Bool
 	// contradicted are the stores whose snapshots the present data has refused.
 	contradicted atomic.Value
+	// differing is what Difference returns, and tellAt when the leader may next be told. unsaved is set if the disk still has the last one.
+	differing []*wire.Party
+	tellAt    time.Duration
+	unsaved   bool
 }
 
 // Step takes a control message, and reports whether it was for this part.
@@ -69,11 +73,12 @@ func (c *Checker) DescendFrom(others ...*Checker) {
 		sources = append(sources, other.lineage.sources)
 	}
 	c.lineage = descendsFrom(sources...)
+	c.inheritDoubts(others)
 }
 
 // Refill is told that a snapshot from some sources replaces the data. Any copy is then of other data.
 func (c *Checker) Refill(sources []uint64) {
-	c.lineage, c.keeping.done = descendsFrom(sources), false
+	c.lineage, c.keeping.done, c.differing = descendsFrom(sources), false, nil
 	c.contradicted.Store([]uint64(nil))
 	c.noCopy.Store(false)
 }
@@ -104,11 +109,12 @@ func (c *Checker) NoteObjection(store uint64) {
 		c.saveAlone()
 		c.host.AfterSync(func() {})
 	}
+	c.noteContradiction(store)
 }
 
-// Save writes the sources of the replica's data, and its objections.
+// Save writes the sources of the replica's data, its objections, and any difference.
 func (c *Checker) Save(w apply.MetaWriter) {
-	apply.SaveLineage(w, c.rangeID, &wire.Lineage{Sources: c.lineage.sources, Contradicted: c.Contradicted()})
+	apply.SaveLineage(w, c.rangeID, &wire.Lineage{Sources: c.lineage.sources, Contradicted: c.Contradicted(), Differing: c.differing})
 }
 
 func (c *Checker) saveAlone() {
@@ -120,7 +126,7 @@ func (c *Checker) saveAlone() {
 // Load reads what Save wrote.
 func (c *Checker) Load() error {
 	saved, err := apply.LoadLineage(c.env.Engine, c.rangeID)
-	c.lineage.sources = saved.Sources
+	c.lineage.sources, c.differing = saved.Sources, saved.Differing
 	c.contradicted.Store(saved.Contradicted)
 	return err
 }
@@ -197,6 +203,10 @@ func (j *digestJob) Step() (bool, error) {
 // TakeVerdict follows a verdict's being published. The gate is closed by then, and the verdict
 // is made durable at once, so that no restart opens it again.
 func (c *Checker) TakeVerdict(before rangestate.State) {
+	if c.unsaved {
+		c.unsaved = false
+		c.saveAlone()
+	}
 	switch named := c.machine.State.HasDiverged(c.raft.ID()) && !before.HasDiverged(c.raft.ID()); {
 	case named:
 		c.host.AfterSync(func() {

@@ -282,6 +282,7 @@ func (h *Handover) takeValues(a *wire.Values) {
 			case whole && (missing || len(theirs) > 0 || a.Requests != nil && *a.Requests != requests):
 				h.logger().Error("this replica's data contradicts that of the range which has its keys now", "from", string(a.Start), "to", string(a.End))
 				t.contradicted, t.asked = true, 0
+				h.checker.noteContradiction(h.env.Directory.Lookup(a.Start).GetLeader())
 				h.testify(t)
 			default: // data that cannot be read says nothing
 				h.passTo(t, a.End)

@@ -6,6 +6,7 @@
 package consistency
 
 import (
+	"iter"
 	"log/slog"
 	"time"
 
@@ -45,6 +46,12 @@ type Owner interface {
 	Pin(keys.Span) (*mvcc.View, bool)
 	// CollectIfObsolete is called when it may have become free to go.
 	CollectIfObsolete()
+	// LoggedChanges yields those that its log has, and it has not applied.
+	LoggedChanges() iter.Seq[*wire.Change]
+	// Publish renews the view that reads go by.
+	Publish()
+	// WakeIn has Tick called within some time.
+	WakeIn(time.Duration)
 }
 
 // Config is what a Checker works with. It changes neither the gate nor the machine.

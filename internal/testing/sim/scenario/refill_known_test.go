@@ -20,13 +20,3 @@ func TestWrongLeaderThatRefillsBothFollowersIsFoundOut(t *testing.T) {
 		t.Errorf("a read gives %s%s", got, s.Status())
 	}
 }
-
-func TestWrongLeaderAnswersNothingBeforeItIsCompared(t *testing.T) {
-	if knownbug.Shows(t, "wrong-replica-serves") { // every time
-		return
-	}
-	s := startBeforeAnObjection(t)
-	if got := do(t, s, "get a"); got != "a=1\n" && !strings.Contains(got, "UNAVAILABLE") {
-		t.Errorf("a read gives %s%s", got, s.Status())
-	}
-}

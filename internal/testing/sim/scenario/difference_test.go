@@ -1,0 +1,100 @@
+package scenario
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+)
+
+// startWithAReplacedDifference has A, which is wrong, hear B's objection and commit nothing more. C then leads, and replaces A's entries.
+// No digest and no word of the difference gets through. A crashes in between, unless how is empty.
+func startWithAReplacedDifference(t *testing.T, how string) *Script {
+	s := startBeforeAnObjection(t)
+	do(t, s, "drop digests digest_answer", "drop entries ^A>C r1 Msg", "drop questions ^A>C r1 control", "start B", "run 1s")
+	do(t, s, "partition apart A B,C", "release rival entries questions")
+	if how != "" {
+		do(t, s, "crash A "+how, "start A")
+	}
+	do(t, s, "until ^C r1 .*leader", "put z 1", "release apart", "run 5s")
+	return s
+}
+
+func expectSilence(t *testing.T, s *Script, node, key string) {
+	t.Helper()
+	if got := do(t, s, "on "+node+" get "+key+" recent"); !strings.Contains(got, "different data") {
+		t.Errorf("on %s, a read of %s gives %s%s", node, key, got, s.Status())
+	}
+}
+
+// settleDispute is for a range in which B has become a copy of C, so that the two cannot outvote A.
+func settleDispute(t *testing.T, s *Script) {
+	t.Helper()
+	do(t, s, "until ^C r1 .* disputed", "run 5s", "keep a C", "run 1m")
+	expectRightEverywhere(t, s)
+}
+
+func TestWrongLeaderStaysSilentAfterItsTerm(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"", "kill", "power-loss"} {
+		s := startWithAReplacedDifference(t, how)
+		expectSilence(t, s, "A", "a")
+		do(t, s, "crash A kill", "start A", "run 5s") // its log no longer has the difference
+		expectSilence(t, s, "A", "a")
+		do(t, s, "release digests")
+		settleDispute(t, s)
+	}
+}
+
+func TestDifferenceFollowsItsKeysThroughASplitAndAMerge(t *testing.T) {
+	t.Parallel()
+	s := startWithAReplacedDifference(t, "")
+	do(t, s, "split a", "run 2s")
+	expectSilence(t, s, "A", "a")
+	do(t, s, "drop right r2 .*digest_answer", "release digests", "run 30s") // the left half is empty, so its verdict clears it
+	do(t, s, "drop digests digest_answer", "merge a", "until-no ^A r2", "run 2s")
+	expectSilence(t, s, "A", "a")
+	do(t, s, "release digests right")
+	settleDispute(t, s)
+}
+
+// A check would find it too, but begins only while every voter is up.
+func TestNextLeaderLogsADifferenceThatAFollowerHasKept(t *testing.T) {
+	t.Parallel()
+	s := startWithAReplacedDifference(t, "")
+	do(t, s, "crash B kill", "run 2s", "release digests", "run 1s")
+	expectSilence(t, s, "C", "a")
+	do(t, s, "start B")
+	settleDispute(t, s)
+}
+
+// B cannot tell which of the two is wrong.
+func TestObjectorAnswersNothingEither(t *testing.T) {
+	t.Parallel()
+	s := startWithAWrongLeader(t, "put a 1", "mark then", "run 1s", "crash B kill", "fill b e 10", "run 2s")
+	do(t, s, "drop refusal ^B>A .*snapshot .*differs", "crash C kill", "start B", "until-held refusal", "run 1s")
+	for range 2 {
+		if got := do(t, s, "on B get a then"); !strings.Contains(got, "different data") {
+			t.Errorf("a read gives %s%s", got, s.Status())
+		}
+		do(t, s, "crash B kill", "start B", "run 2s")
+	}
+}
+
+// Of five voters, only A and B log the difference, and A never returns.
+func TestFollowerStaysSilentThoughTheEntryOfADifferenceIsReplaced(t *testing.T) {
+	t.Parallel()
+	config := Config()
+	config.Nodes, config.Policies, config.Settings.RangeCheckEvery = 5, true, 1000*time.Hour
+	s := start(t, config)
+	do(t, s, "replicas 5", "run 5s", "settle", "put a 1", "transfer a A", "run 10s", "corrupt B a", "crash B kill", "start B", "run 5s")
+	do(t, s, "drop digests digest_answer", "drop entries ^A>[CDE] r1 MsgApp")
+	s.Do(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_CHECK, Store: s.Nodes[1].Store().ID()}}, 100*time.Millisecond, nil)
+	do(t, s, "run 200ms", "crash A kill", "partition apart B C,D,E", "run 10s", "put z 1", "release apart", "run 5s")
+	expectSilence(t, s, "B", "a")
+	do(t, s, "release digests", "run 1m")
+	if got := do(t, s, "on B get a recent"); got != "a=1\n" {
+		t.Errorf("after the verdict, a read gives %s%s", got, s.Status())
+	}
+}
