@@ -80,6 +80,10 @@ The replica now keeps the two stores in its lineage record, which it syncs, unti
 The record's field and the message's are ones that release 0.3 ignores. The message also asks for a check, which such a leader does understand, so it needs no cluster version.
 If that leader's check finds no difference it logs nothing, and the replica stays silent until this release leads.
 
+A test with random crashes, partitions, splits and merges then found that a dispute could outlast its cure. Only the leader that had opened it knew that a check was due.
+After an election the range stayed stopped until its next routine check, though the missing voter was back. To have each leader check once was not enough: in 1 seed of 278 that check lacked a voter too.
+A disputed range whose voters are all up is now checked every 20 s on average (`TestNextLeaderEndsADisputeOnceTheThirdVoterReturns`).
+
 The cost is one sync for each replica that learns of a difference. The tests are in `scenario/difference_test.go`, and `TestDifferenceThatOnlyAReplicaKnowsOfLeavesNoSpanSound`.
 The expected failure of `wrong-replica-serves` demanded that a wrong replica be silent before anything had compared it. That is the first edge below, so the test was deleted.
 

@@ -25,6 +25,8 @@ const (
 	// checkTimeout is how long the replicas have to answer, and tieTimeout how long the others have once two differ.
 	checkTimeout = time.Minute
 	tieTimeout   = 10 * time.Second
+	// A disputed range serves nothing, so it does not wait for range.check-every.
+	disputedCheckEvery = 20 * time.Second
 )
 
 // consistencyCheck is a question that the leader has open.
@@ -169,7 +171,11 @@ func (ctl *Controller) abandonCheck() {
 // together do not all fall due together.
 func (ctl *Controller) beginCheck() bool {
 	now, m := ctl.clock.Now(), ctl.meter
-	if longest := 2 * ctl.env.Settings().RangeCheckEvery; m.checkAt == 0 || m.checkAt-now > longest { // the setting may have fallen
+	every := ctl.env.Settings().RangeCheckEvery
+	if ctl.state().Disputed { // the last check may have lacked the voter that would end it
+		every = min(every, disputedCheckEvery)
+	}
+	if longest := 2 * every; m.checkAt == 0 || m.checkAt-now > longest { // the interval may have fallen
 		m.checkAt = now + time.Duration(ctl.clock.Rand().Int64N(int64(longest)))
 	}
 	s, voters := ctl.state(), ctl.desc().Voters()

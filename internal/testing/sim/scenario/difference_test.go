@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -97,4 +99,53 @@ func TestFollowerStaysSilentThoughTheEntryOfADifferenceIsReplaced(t *testing.T) 
 	if got := do(t, s, "on B get a recent"); got != "a=1\n" {
 		t.Errorf("after the verdict, a read gives %s%s", got, s.Status())
 	}
+}
+
+// The leader is told that it differs from B while it is cut off, and one of the two is wrong. Random faults, splits and merges follow.
+// It must never give the wrong value again, and in the end every replica must answer.
+func TestKnownDifferenceEndsInAVerdictWhateverHappens(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		rnd, config := rand.New(rand.NewPCG(seed, 0)), Config()
+		config.Settings.RangeCheckEvery = 1000 * time.Hour
+		s := start(t, config)
+		do(t, s, "put m 1", "transfer m A", "run 10s")
+		wrong := s.Nodes[seed%2].Name
+		do(t, s, "corrupt "+wrong+" m", "crash "+wrong+" kill", "start "+wrong, "run 5s", "transfer m A")
+		do(t, s, "partition apart A B,C")
+		s.Nodes[0].Ask(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_CHECK, Store: s.Nodes[1].Store().ID()}})
+		do(t, s, "run 5s", "drop digests digest_answer", "release apart")
+		for step := range 12 {
+			if step == 6 {
+				do(t, s, "release digests")
+			}
+			switch node := s.Nodes[rnd.IntN(3)].Name; rnd.IntN(4) {
+			case 0:
+				do(t, s, "crash "+node+" "+[]string{"kill", "lose-writes", "power-loss"}[rnd.IntN(3)], "start "+node)
+			case 1:
+				do(t, s, "partition apart "+node+" "+strings.Trim(strings.Replace("A,B,C,", node+",", "", 1), ","), "run 3s", "release apart")
+			case 2:
+				s.Do(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte("g")}}, time.Second, nil)
+			default:
+				s.Do(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_MERGE, Boundary: []byte("g")}}, time.Second, nil)
+			}
+			if got := do(t, s, fmt.Sprintf("run %dms", rnd.IntN(2000)), "on A get m recent"); strings.HasPrefix(got, "m=") && got != "m=1\n" {
+				t.Fatalf("seed %d: A gives %s%s", seed, got, s.Status())
+			}
+		}
+		do(t, s, "run 2m")
+		for _, n := range s.Nodes {
+			if got := do(t, s, "on "+n.Name+" get m recent"); got != "m=1\n" {
+				t.Fatalf("seed %d: in the end %s gives %s%s", seed, n.Name, got, s.Status())
+			}
+		}
+	}
+}
+
+func TestNextLeaderEndsADisputeOnceTheThirdVoterReturns(t *testing.T) {
+	t.Parallel()
+	s := startWithAWrongLeader(t, "crash C kill", "run 1s")
+	tellOfDifference(t, s)
+	do(t, s, "until ^B r1 .* disputed", "crash A kill", "crash B kill", "start A", "start B", "run 2s", "start C", "run 1m")
+	expectRightEverywhere(t, s)
 }
