@@ -10,10 +10,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 const hasEnded = `ended by "seam salvage"`
@@ -330,7 +333,7 @@ func TestSalvageIsNotTakenAsDoneOnceAStoreIsMended(t *testing.T) {
 // The first range has the records of a span delete, which was one piece, and of a transfer that lists no keys. Only the last is in doubt.
 func TestNoRecordAnswersForKeysThatAnotherRangeMayHaveLost(t *testing.T) {
 	t.Parallel()
-	_, s := startCluster(t, local.Config{Nodes: 1, Settings: []string{"node.max-version=2"}})
+	_, s := startCluster(t, local.Config{Nodes: 1})
 	wide, narrow := []string{"del-range", "k", "p", "--request-id", "wide"}, []string{"del-range", "k", "l", "--request-id", "narrow"}
 	s.ok("transfer", "a", "z", "1", "--request-id", "before")
 	intact, err := strconv.ParseInt(decode[struct{ Timestamp string }](s, "timestamp", "put", "b", "1").Timestamp, 10, 64)
@@ -346,6 +349,7 @@ func TestNoRecordAnswersForKeysThatAnotherRangeMayHaveLost(t *testing.T) {
 	must(t, err)
 	manifest, err := backup.ReadManifest(t.Context(), bucket)
 	must(t, err)
+	manifest.Spans = withoutEffects(t, bucket, manifest.Spans, "before", "after")
 	manifest.Spans[1].Doubtful, manifest.Spans[1].Intact = true, intact
 	must(t, bucket.Delete(t.Context(), manifest.Name().File()))
 	must(t, backup.WriteManifest(t.Context(), bucket, manifest))
@@ -377,4 +381,34 @@ func TestNoRecordAnswersForKeysThatAnotherRangeMayHaveLost(t *testing.T) {
 	expect("", "after", client.RequestApplied)
 	expect("k", "wide", client.RequestApplied)
 	restored.mentions("deleted the span", wide...)
+}
+
+// withoutEffects writes some spans again, with the records of some transactions as they were before cluster version 3: with no list of their keys.
+func withoutEffects(t *testing.T, bucket backup.Bucket, spans []*backup.Span, ids ...string) []*backup.Span {
+	stripped := 0
+	rewrite := func(w *backup.Writer, chunk *backup.Chunk) {
+		for _, v := range chunk.Versions {
+			must(t, w.Put(v))
+		}
+		for _, r := range chunk.Records {
+			if fingerprint, answer, _ := steps.OpenRecord(r.Data); slices.Contains(ids, string(r.Key)) {
+				var outcome seampb.Outcome
+				must(t, outcome.UnmarshalVT(answer))
+				outcome.Effects, stripped = nil, stripped+1
+				r.Data = steps.AppendRecord(nil, fingerprint, &outcome)
+			}
+			must(t, w.PutRecord(mvcc.Record{Key: r.Key, ID: mvcc.RecordID{Kind: mvcc.NamedRecord, ID: [16]byte(r.Id)}, Timestamp: r.Timestamp, Data: r.Data}))
+		}
+	}
+	written, err := backup.WriteFile(t.Context(), bucket, "older.data", func(w *backup.Writer) error {
+		for _, s := range spans {
+			w.Begin(s)
+			must(t, backup.ReadSpan(t.Context(), bucket, s, func(chunk *backup.Chunk) error { rewrite(w, chunk); return nil }))
+		}
+		return nil
+	})
+	if must(t, err); stripped != len(ids) {
+		t.Fatalf("the files have %d records of %v", stripped, ids)
+	}
+	return written
 }
