@@ -1791,3 +1791,13 @@ These await a second reader. [The decision](../decisions/dropping-a-release.md) 
 | `TestPowerCutDuringAnUpgradeIsHarmless`, and the other tests of archives | They run more archives. `TestFirstReleaseIsRefusedAndToldWhy` fails without the history, where it skipped. | They are stricter. |
 | The expected failure of `table-of-a-copy` | It is an ordinary test. | It passes. |
 | The expected failure of `upgrade-link-moved-on` | Deleted. | [No program can pass it](../bugs/upgrade-link-moved-on.md) together with `TestUnprovenPlaceIsForkedUntilItIsAdopted`. |
+
+## Salvage, expiry and differences
+
+No second reader has seen these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The expected failures of `expired-gets-in-at-start` and `wrong-replica-serves` | Deleted. | They demanded that a lone node know the time, and that a wrong replica be silent before any comparison. Both are edges of the fault model. What could be fixed has ordinary tests. |
+| `TestNoRecordAnswersForKeysThatAnotherRangeMayHaveLost` | It takes the lists of keys out of two records in the salvage's files. | It made such records by running at version 2, which no cluster now does. Its steps and demands are the same. |
+| The checkers of payments, in the simulator and in the `salvage-` scenarios | A failure prints the span's support and `until`. | The conditions, the loads and the order of random draws are the same. |

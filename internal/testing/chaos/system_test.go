@@ -27,3 +27,12 @@ func TestStormWithABadDisk(t *testing.T) {
 func TestStatusTellsOfLinksThatFailInTurn(t *testing.T) {
 	playStorm(t, 677514185, 2000, 5, 45*time.Second, "tangle")
 }
+
+// It is "seam-chaos replay --salvage": one record of every answer is judged across the loss of two disks, a salvage and a restore.
+func TestReplayAcrossASalvage(t *testing.T) {
+	script, err := Replay(ReplayPlan{Nodes: 3, Duration: 20 * time.Second, Faults: []string{"kill", "pause", "partition"}, LargestValue: 20000, Salvage: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	play(t, 1, 100, script)
+}
