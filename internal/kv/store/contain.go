@@ -133,26 +133,28 @@ func (c *control) stopIfSpared() {
 	if c.damagedAt == 0 {
 		c.damagedAt = c.now
 	}
-	if !s.needed() && c.now >= c.damagedAt+damageNotice && (s.spared == nil || s.spared()) {
+	if !c.needed() && c.now >= c.damagedAt+damageNotice && (s.spared == nil || s.spared()) {
 		s.fail(spared{*damage})
 	}
 }
 
 // needed reports whether a range might have no majority without this store, as far as heartbeats and gossip show.
 // A range that has no other member has no way to do without it, and does not count.
-func (s *Store) needed() bool {
+func (c *control) needed() bool {
+	s := c.store
 	return slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool {
 		v := r.View()
 		if !v.State.HasData() || v.Halted != "" {
 			return false
 		}
 		desc := v.Latest
-		return len(desc.Members) > 1 && !desc.HasMajority(func(m *seampb.Member) bool { return m.Store != s.env.Store && s.canRelyOn(m.Store) })
+		return len(desc.Members) > 1 && !desc.HasMajority(func(m *seampb.Member) bool { return m.Store != s.env.Store && c.canRelyOn(m.Store) })
 	})
 }
 
 // canRelyOn lets the lower of two damaged stores go first, unless their nodes settle that.
-func (s *Store) canRelyOn(id uint64) bool {
+func (c *control) canRelyOn(id uint64) bool {
+	s := c.store
 	store, known := s.env.Cluster().Store(id)
 	return s.env.Peers.Health(id) > peers.Sick && known && store.Status == placement.Live && !(store.Draining && id < s.env.Store && s.spared == nil)
 }

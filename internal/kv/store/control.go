@@ -97,7 +97,7 @@ func (c *control) run() (next time.Duration) {
 func (c *control) tick() {
 	s := c.store
 	s.env.Peers.NoteDelay(c.pressure.tick())
-	if since := time.Duration(s.logSyncs.busySince.Load()); since != 0 && c.now-since > peers.Interval {
+	if since := time.Duration(s.logWriter.busySince.Load()); since != 0 && c.now-since > peers.Interval {
 		s.env.Peers.NoteSync(c.now - since) // it may not end within the window
 	}
 	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
@@ -123,15 +123,15 @@ func (c *control) tick() {
 	}
 	s.confirmer.Expire(c.now)
 	c.receiver.Tick()
-	s.relieveLog()
+	s.syncer.relieveLog()
 	c.compareInherited()
 	if c.ticks++; c.ticks%checkpointTicks == 0 {
-		s.syncEngine(true)
+		s.syncer.syncEngine(true)
 	}
 	if c.ticks%maintainTicks == 0 {
 		c.stopIfSpared()
 		if s.env.Log.Congested() { // quiet ranges may have the room that writes are waiting for
-			s.beginRelief()
+			s.syncer.beginRelief()
 		}
 		if s.env.Peers.ShortOfVotes() { // as with no replica; its callers still take the time from it
 			c.watchClocks()

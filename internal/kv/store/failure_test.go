@@ -182,7 +182,7 @@ func opensBeside(t *testing.T, leftover string, alsoRefused ...errorfs.OpKind) {
 
 func TestStalledDiskIsNotMendedByAWaitForTheProcessor(t *testing.T) {
 	s := newStepped(t).stores[0]
-	s.logSyncs.busySince.Store(int64(s.control.now))
+	s.logWriter.busySince.Store(int64(s.control.now))
 	s.control.now += 2 * logStall
 	for _, delay := range []time.Duration{0, time.Second} {
 		s.env.Peers.NoteDelay(delay)
@@ -190,7 +190,7 @@ func TestStalledDiskIsNotMendedByAWaitForTheProcessor(t *testing.T) {
 			t.Errorf("after a delay of %v, a sync that has yet to end is no stall", delay)
 		}
 	}
-	s.logSyncs.busySince.Store(0)
+	s.logWriter.busySince.Store(0)
 	if s.control.health(); s.Stalled() {
 		t.Error("the sync has ended, and the disk is still stalled")
 	}

@@ -19,6 +19,8 @@ const (
 )
 
 type fetchQueue struct {
+	store *Store
+
 	mu      sync.Mutex
 	waiting []fetch
 	// running has the time at which each of those in flight began, oldest first.
@@ -37,7 +39,7 @@ type fetch struct {
 // found out about it is kept, not even its replica (R24).
 func (s *Store) fetchFor(c admission.Call, read admission.Fetch) {
 	c.Fetched = true
-	s.fetch(&s.callFetches, fetch{
+	s.callFetches.submit(fetch{
 		read: read,
 		then: func() { s.route([]admission.Call{c}) },
 		shed: func() {
@@ -49,17 +51,17 @@ func (s *Store) fetchFor(c admission.Call, read admission.Fetch) {
 
 // Fetch is never refused. Each replica bounds its own.
 func (w *worker) Fetch(read func() error, then func()) {
-	w.store.fetch(&w.store.replicaFetches, fetch{read: read, then: func() { w.Post(then) }})
+	w.store.replicaFetches.submit(fetch{read: read, then: func() { w.Post(then) }})
 }
 
-func (s *Store) fetch(q *fetchQueue, f fetch) {
-	s.env.Counters.Fetches.Add(1)
+func (q *fetchQueue) submit(f fetch) {
+	q.store.env.Counters.Fetches.Add(1)
 	q.mu.Lock()
-	switch f.since = s.runtime.Mono(); {
+	switch f.since = q.store.runtime.Mono(); {
 	case len(q.running) < fetchSlots:
 		q.running = append(q.running, f.since)
 		q.mu.Unlock()
-		s.runFetch(q, f, f.since)
+		q.runFetch(f, f.since)
 	case f.shed == nil || len(q.waiting) < maxWaitingFetches:
 		q.waiting = append(q.waiting, f)
 		q.mu.Unlock()
@@ -70,33 +72,33 @@ func (s *Store) fetch(q *fetchQueue, f fetch) {
 }
 
 // runFetch takes a slot, and passes it on to the next fetch.
-func (s *Store) runFetch(q *fetchQueue, f fetch, began time.Duration) {
-	s.runtime.Go(TaskFetch, func() {
+func (q *fetchQueue) runFetch(f fetch, began time.Duration) {
+	q.store.runtime.Go(TaskFetch, func() {
 		if f.shed != nil && began > f.since+fetchTimeout {
 			f.shed()
 		} else {
-			if !s.stopped.Load() {
+			if !q.store.stopped.Load() {
 				if err := f.read(); err != nil {
-					s.readFailed(err)
+					q.store.readFailed(err)
 				}
 			}
 			f.then()
 		}
-		if next, now, ok := q.next(began, s.runtime); ok {
-			s.runFetch(q, next, now)
+		if next, now, ok := q.next(began); ok {
+			q.runFetch(next, now)
 		}
 	})
 }
 
 // next ends the fetch that began at a time, and gives its slot to the first that is waiting.
-func (q *fetchQueue) next(began time.Duration, clock Runtime) (f fetch, now time.Duration, ok bool) {
+func (q *fetchQueue) next(began time.Duration) (f fetch, now time.Duration, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	i := slices.Index(q.running, began)
 	if q.running = slices.Delete(q.running, i, i+1); len(q.waiting) == 0 {
 		return f, 0, false
 	}
-	f, q.waiting[0], now = q.waiting[0], f, clock.Mono()
+	f, q.waiting[0], now = q.waiting[0], f, q.store.runtime.Mono()
 	q.waiting, q.running = q.waiting[1:], append(q.running, now)
 	return f, now, true
 }

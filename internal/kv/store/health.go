@@ -56,8 +56,8 @@ func (c *control) health() peers.Health {
 	}
 	c.slack = slack
 	disk := peers.DiskTimes{
-		Stall: max(c.age(s.logSyncs.busySince.Load()), asLogSync(c.age(s.syncer.busySince.Load()))),
-		Usual: max(s.logSyncs.usual(c.now), s.syncer.usual(c.now)),
+		Stall: max(c.age(s.logWriter.busySince.Load()), asLogSync(c.age(s.syncer.busySince.Load()))),
+		Usual: max(s.logWriter.usual(c.now), s.syncer.usual(c.now)),
 	}
 	sick, limit := disk.Stall > logStall+slack, engineStall
 	if sick {

@@ -22,7 +22,7 @@ func TestLongFetchIsHungOnlyOnceItsReadsStop(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer table.Close()
-	s.fetch(&s.callFetches, fetch{then: func() {}, read: func() error {
+	s.callFetches.submit(fetch{then: func() {}, read: func() error {
 		for range 20 {
 			_, _ = table.ReadAt(nil, 0)
 			if c.runUntil(500*time.Millisecond, s.Hung) {

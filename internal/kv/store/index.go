@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -125,4 +126,18 @@ func release(holders *keys.Map[*replica.Replica], start []byte, r *replica.Repli
 		free.End = p.End
 	}
 	return holders.Assign(free, nil)
+}
+
+// gaps returns the parts of a span that have no holder.
+func (x *index) gaps(rest keys.Span) (gaps []keys.Span) {
+	for _, h := range x.overlapping(rest) {
+		if bytes.Compare(rest.Start, h.Start) < 0 {
+			gaps = append(gaps, keys.Span{Start: rest.Start, End: h.Start})
+		}
+		if keys.CompareEnds(h.End, rest.End) >= 0 {
+			return gaps
+		}
+		rest.Start = h.End
+	}
+	return append(gaps, rest)
 }

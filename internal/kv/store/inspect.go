@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -240,7 +239,7 @@ func (s *Store) Audit() (problems []string, err error) {
 	for _, name := range files {
 		problems = append(problems, fmt.Sprintf("staged file %s has no owner", name))
 	}
-	for _, gap := range s.gaps(keys.Span{}) {
+	for _, gap := range s.index.gaps(keys.Span{}) {
 		orphaned, err := s.orphaned(gap)
 		if err != nil {
 			return nil, err
@@ -256,24 +255,10 @@ func (s *Store) Audit() (problems []string, err error) {
 func (s *Store) orphaned(span keys.Span) (bool, error) {
 	s.world.RLock() // keys gain a holder only exclusively
 	defer s.world.RUnlock()
-	for _, gap := range s.gaps(span) {
+	for _, gap := range s.index.gaps(span) {
 		if found, err := s.env.Engine.HasData(gap); found || err != nil {
 			return found, err
 		}
 	}
 	return false, nil
-}
-
-// gaps returns the parts of a span that have no holder.
-func (s *Store) gaps(rest keys.Span) (gaps []keys.Span) {
-	for _, h := range s.index.overlapping(rest) {
-		if bytes.Compare(rest.Start, h.Start) < 0 {
-			gaps = append(gaps, keys.Span{Start: rest.Start, End: h.Start})
-		}
-		if keys.CompareEnds(h.End, rest.End) >= 0 {
-			return gaps
-		}
-		rest.Start = h.End
-	}
-	return append(gaps, rest)
 }

@@ -11,10 +11,10 @@ import (
 // LedKey returns a key of some range in which the store can commit. That is the last one if it will do, unless the
 // caller would move on. Otherwise it is the start of the next such range, going round. One that needs a hung or full disk is a last resort.
 func (s *Store) LedKey(last []byte, moveOn bool) (key []byte, ok bool) {
-	if key, ok = s.nextKey(last, moveOn, func(r *replica.Replica) bool { return s.canCommit(r) && s.hasHealthyMajority(r) }); ok {
+	if key, ok = s.index.nextKey(last, moveOn, func(r *replica.Replica) bool { return s.canCommit(r) && s.hasHealthyMajority(r) }); ok {
 		return key, true
 	}
-	return s.nextKey(last, moveOn, s.canCommit)
+	return s.index.nextKey(last, moveOn, s.canCommit)
 }
 
 func (s *Store) hasHealthyMajority(r *replica.Replica) bool {
@@ -22,8 +22,8 @@ func (s *Store) hasHealthyMajority(r *replica.Replica) bool {
 	return members.Majority(members.Where(func(m quorum.Member) bool { return s.env.Peers.Health(m.Store) == peers.Healthy }))
 }
 
-func (s *Store) nextKey(last []byte, moveOn bool, suits func(*replica.Replica) bool) (key []byte, ok bool) {
-	if r := s.index.holder(last); r != nil && !moveOn && suits(r) {
+func (x *index) nextKey(last []byte, moveOn bool, suits func(*replica.Replica) bool) (key []byte, ok bool) {
+	if r := x.holder(last); r != nil && !moveOn && suits(r) {
 		return last, true
 	}
 	// sooner orders the keys after the last one before the rest.
@@ -33,7 +33,7 @@ func (s *Store) nextKey(last []byte, moveOn bool, suits func(*replica.Replica) b
 		}
 		return bytes.Compare(a, b) < 0
 	}
-	for _, r := range s.index.unordered() {
+	for _, r := range x.unordered() {
 		if v := r.View(); (!ok || sooner(v.Span.Start, key)) && suits(r) {
 			key, ok = v.Span.Start, true
 		}

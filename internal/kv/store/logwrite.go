@@ -1,8 +1,11 @@
 package store
 
 import (
+	"time"
+
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
+	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
 // A logWrite is all that waits for one of a worker's writes to be durable. It is used again.
@@ -22,20 +25,14 @@ type promise struct {
 	message *wire.Message
 }
 
-// written belongs to whoever is flushing the log.
-type written struct {
-	writes []*logWrite
-	outbox outbox
-}
-
 func (w *worker) newLogWrite() *logWrite {
 	if n := len(w.spareWrites) - 1; n >= 0 {
 		lw := w.spareWrites[n]
 		w.spareWrites = w.spareWrites[:n]
 		return lw
 	}
-	lw, written := &logWrite{worker: w}, &w.store.written
-	lw.done = func() { written.writes = append(written.writes, lw) }
+	lw, l := &logWrite{worker: w}, &w.store.logWriter
+	lw.done = func() { l.writes = append(l.writes, lw) }
 	return lw
 }
 
@@ -47,27 +44,63 @@ func (w *worker) beginWrite() {
 	lw := w.logWrite
 	w.logWrite = w.newLogWrite()
 	w.scheduler.beginWrite(w.now)
-	w.store.writeLog(w.logBatch, lw.done)
+	w.store.logWriter.write(w.logBatch, lw.done)
+}
+
+// logWriter takes the workers' writes to the log, and hands on what waited for them.
+type logWriter struct {
+	store *Store
+	syncTimes
+	// These belong to whoever is flushing the log.
+	writes []*logWrite
+	outbox outbox
+}
+
+// write queues a batch. One sync serves all the batches that queued during the last.
+func (l *logWriter) write(b *raftlog.Batch, done func()) {
+	if l.store.env.Log.Write(b, done) {
+		l.busySince.Store(int64(l.store.runtime.Mono())) // waiting for a thread counts too
+		l.store.runtime.Go(TaskLog, l.flush)
+	}
+	l.store.syncer.relieveLog()
+}
+
+func (l *logWriter) flush() {
+	l.busySince.CompareAndSwap(0, int64(l.store.runtime.Mono()))
+	err := l.store.env.Log.Flush()
+	l.busySince.Store(0)
+	if err != nil {
+		l.store.fail(err)
+	}
+}
+
+func (l *logWriter) synced(sequence uint64) {
+	l.store.testify(sequence)
+	if since := l.busySince.Load(); since != 0 {
+		now := int64(l.store.runtime.Mono())
+		l.busySince.CompareAndSwap(since, now)
+		l.store.env.Peers.NoteSync(time.Duration(now - since))
+		l.note(time.Duration(now-since), time.Duration(now))
+	}
 }
 
 // endWrites follows a sync. All the workers' promises to a peer leave in one batch, straight
 // from the log's goroutine, since commits are waiting for them.
-func (s *Store) endWrites() {
-	written := &s.written
-	for _, lw := range written.writes {
+func (l *logWriter) endWrites() {
+	for _, lw := range l.writes {
 		for _, p := range lw.promises {
 			if p.frame != nil {
-				written.outbox.addFrame(p.to, p.frame)
+				l.outbox.addFrame(p.to, p.frame)
 			} else {
-				written.outbox.add(p.to.Store, p.to.Boot, p.message)
+				l.outbox.add(p.to.Store, p.to.Boot, p.message)
 			}
 		}
 	}
-	written.outbox.send(s)
-	for _, lw := range written.writes {
+	l.outbox.send(l.store)
+	for _, lw := range l.writes {
 		lw.worker.scheduler.endWrite(lw)
 	}
-	written.writes = written.writes[:0]
+	l.writes = l.writes[:0]
 }
 
 // maxSpareWrites is more than a worker has under way, unless its disk stalls.

@@ -100,7 +100,7 @@ func (s *routing) read(c admission.Call, r *replica.Replica, now int64) {
 	case reading.Fetch != nil:
 		s.fetchFor(reading.Call, reading.Fetch)
 	case reading.Slow():
-		s.scan(reading)
+		s.scans.submit(reading)
 	default:
 		copied := len(reading.Response.GetItem().GetValue())
 		s.conclude(reading)

@@ -33,6 +33,8 @@ type caller interface{ Caller() any }
 
 // scanQueue has the scans that wait. Certificates take turns, and so do the streams of each.
 type scanQueue struct {
+	store *Store
+
 	mu              sync.Mutex
 	running, pinned int
 	scanLane
@@ -54,25 +56,25 @@ type waitingScan struct {
 	pinned int
 }
 
-func (s *Store) scanSlots() int {
-	if s.env.Engine.KeptBuffers() >= maxKeptBuffers {
+func (q *scanQueue) slots() int {
+	if q.store.env.Engine.KeptBuffers() >= maxKeptBuffers {
 		return 1
 	}
-	slots := max(minScanSlots, scanSlotsPerWorker*len(s.workers))
-	if s.env.Engine.Cold() {
+	slots := max(minScanSlots, scanSlotsPerWorker*len(q.store.workers))
+	if q.store.env.Engine.Cold() {
 		slots *= coldScanFactor
 	}
-	return min(slots, max(int(s.env.Settings().NodeMemory/memoryPerScanSlot), minScanSlots))
+	return min(slots, max(int(q.store.env.Settings().NodeMemory/memoryPerScanSlot), minScanSlots))
 }
 
-func (s *Store) scan(reading replica.Reading) {
-	q, scan := &s.scans, waitingScan{reading, s.runtime.Mono(), 1}
-	slots := s.scanSlots()
+func (q *scanQueue) submit(reading replica.Reading) {
+	scan := waitingScan{reading, q.store.runtime.Mono(), 1}
+	slots := q.slots()
 	q.mu.Lock()
 	if q.running < slots {
 		q.running++
 		q.mu.Unlock()
-		s.runScan(reading)
+		q.runScan(reading)
 		return
 	}
 	if q.waiting >= maxPinnedScans || slots == 1 {
@@ -82,7 +84,7 @@ func (s *Store) scan(reading replica.Reading) {
 	excess, full := q.add(scan)
 	q.mu.Unlock()
 	if full {
-		s.shed(excess)
+		q.shed(excess)
 	}
 }
 
@@ -164,55 +166,55 @@ func (l *scanLane) popExcess(path []any) (scan waitingScan) {
 
 // runScan takes a slot, and keeps it for as long as scans are waiting. A new goroutine for
 // each would spend a tenth of its time in growing its stack.
-func (s *Store) runScan(reading replica.Reading) {
-	s.runtime.Go(TaskRead, func() {
-		s.finishScan(reading)
-		for next, ok := s.scans.next(s.scanSlots()); ok; next, ok = s.scans.next(s.scanSlots()) {
+func (q *scanQueue) runScan(reading replica.Reading) {
+	q.store.runtime.Go(TaskRead, func() {
+		q.finishScan(reading)
+		for next, ok := q.next(q.slots()); ok; next, ok = q.next(q.slots()) {
 			switch {
-			case s.runtime.Mono() >= next.since+scanTimeout || s.stopped.Load():
-				s.shed(next)
+			case q.store.runtime.Mono() >= next.since+scanTimeout || q.store.stopped.Load():
+				q.shed(next)
 			case next.pinned > 0:
-				s.finishScan(next.Reading)
+				q.finishScan(next.Reading)
 			default:
-				s.scanAfresh(next.Call)
+				q.scanAfresh(next.Call)
 			}
 		}
 	})
 }
 
 // scanAfresh serves a call of which nothing else was kept, not even its replica (R24).
-func (s *Store) scanAfresh(c admission.Call) {
+func (q *scanQueue) scanAfresh(c admission.Call) {
 	var holder [1]*replica.Replica
-	s.findHolders([]admission.Call{c}, holder[:])
+	q.store.findHolders([]admission.Call{c}, holder[:])
 	r := holder[0]
 	if r == nil {
 		return
 	}
 	c.Fetched = true // it has been counted
-	switch reading, wait, err := r.Read(c, s.Now()); {
+	switch reading, wait, err := r.Read(c, q.store.Now()); {
 	case err != nil:
-		s.failCall(c, err)
+		q.store.failCall(c, err)
 	case wait:
-		s.enqueue([]assignedCall{{c, r}})
+		q.store.enqueue([]assignedCall{{c, r}})
 	default:
-		s.finishScan(reading)
+		q.finishScan(reading)
 	}
 }
 
-func (s *Store) finishScan(reading replica.Reading) {
+func (q *scanQueue) finishScan(reading replica.Reading) {
 	if err := reading.Finish(); err != nil {
-		s.failCall(reading.Call, err)
+		q.store.failCall(reading.Call, err)
 	} else {
-		r := s.beginRouting()
+		r := q.store.beginRouting()
 		r.conclude(reading)
 		r.end()
 	}
 }
 
-func (s *Store) shed(scan waitingScan) {
+func (q *scanQueue) shed(scan waitingScan) {
 	if scan.pinned > 0 {
 		scan.Discard()
 	}
-	s.env.Counters.Refused.Add(1)
+	q.store.env.Counters.Refused.Add(1)
 	scan.Call.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many scans waiting")
 }

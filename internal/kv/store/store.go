@@ -77,9 +77,8 @@ type Store struct {
 	// Scans of whole ranges are queued by their urgency.
 	jobs [storeenv.Urgent + 1]jobQueue
 
-	logSyncs syncTimes
-	written  written
-	reads    pagecache.Watch
+	logWriter logWriter
+	reads     pagecache.Watch
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
 	failure atomic.Pointer[error]
@@ -104,6 +103,7 @@ func Open(cfg Config) (*Store, error) {
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}
+	s.scans.store, s.callFetches.store, s.replicaFetches.store, s.syncer.store, s.logWriter.store = s, s, s, s, s
 	s.jobs = [...]jobQueue{
 		storeenv.Idle: {pace: idlePace, slots: 1}, storeenv.Checking: {pace: idlePace, slots: 1},
 		storeenv.Vouching: {pace: urgentPace, slots: 2}, storeenv.Reclaiming: {pace: reclaimPace, slots: 1}, storeenv.Urgent: {pace: urgentPace, slots: 2},
@@ -164,7 +164,7 @@ func (s *Store) openFiles(cfg Config, random *rand.Rand) (err error) {
 	plan, reserve := memory.PlanFor(cfg.Settings.NodeMemory), int64(storeenv.Reserve(uint64(cfg.DiskBytes)))
 	// The log comes first, since it refuses another format before anything is written.
 	s.env.Log, err = raftlog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, LogFolder), raftlog.Options{
-		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logSynced, CalledBack: s.endWrites, Logger: s.env.Logger,
+		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logWriter.synced, CalledBack: s.logWriter.endWrites, Logger: s.env.Logger,
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
 		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile), Parity: s.parity.log, Mended: s.logMended,
 		Expected: func() bool { names, _ := cfg.FS.List(cfg.FS.PathJoin(cfg.Dir, StateFolder)); return len(names) > 0 },

@@ -4,44 +4,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/storage/mvcc"
-	"github.com/seamkv/seam/internal/storage/raftlog"
 )
-
-// writeLog queues a batch. One sync serves all the batches that queued during the last.
-func (s *Store) writeLog(b *raftlog.Batch, done func()) {
-	if s.env.Log.Write(b, done) {
-		s.logSyncs.busySince.Store(int64(s.runtime.Mono())) // waiting for a thread counts too
-		s.runtime.Go(TaskLog, s.flushLog)
-	}
-	s.relieveLog()
-}
-
-func (s *Store) flushLog() {
-	s.logSyncs.busySince.CompareAndSwap(0, int64(s.runtime.Mono()))
-	err := s.env.Log.Flush()
-	s.logSyncs.busySince.Store(0)
-	if err != nil {
-		s.fail(err)
-	}
-}
-
-func (s *Store) logSynced(sequence uint64) {
-	s.testify(sequence)
-	if since := s.logSyncs.busySince.Load(); since != 0 {
-		now := int64(s.runtime.Mono())
-		s.logSyncs.busySince.CompareAndSwap(since, now)
-		s.env.Peers.NoteSync(time.Duration(now - since))
-		s.logSyncs.note(time.Duration(now-since), time.Duration(now))
-	}
-}
 
 // syncer syncs the engine for those who wait on it (R17, R18). Ordinary writes
 // do not: the log can repeat them.
 type syncer struct {
+	store *Store
+
 	mu      sync.Mutex
 	waiting []syncWaiter
 	// checkpointing replicas wait too, but are in no hurry.
@@ -97,12 +69,11 @@ func (w *worker) AfterSync(fn func()) {
 	y.mu.Lock()
 	y.waiting = append(y.waiting, syncWaiter{w, fn})
 	y.mu.Unlock()
-	w.store.syncEngine(false)
+	y.syncEngine(false)
 }
 
 // syncEngine starts a sync if anybody is waiting for one.
-func (s *Store) syncEngine(checkpoint bool) {
-	y := &s.syncer
+func (y *syncer) syncEngine(checkpoint bool) {
 	y.mu.Lock()
 	y.checkpoint = y.checkpoint || checkpoint && (len(y.checkpointing) > 0 || y.running)
 	y.wanted = len(y.waiting) > 0 || y.checkpoint || y.thorough
@@ -110,34 +81,33 @@ func (s *Store) syncEngine(checkpoint bool) {
 	y.running = y.running || start
 	y.mu.Unlock()
 	if start {
-		y.busySince.Store(int64(s.runtime.Mono()))
-		s.runtime.Go(TaskSync, s.runSync)
+		y.busySince.Store(int64(y.store.runtime.Mono()))
+		y.store.runtime.Go(TaskSync, y.runSync)
 	}
 }
 
-func (s *Store) runSync() {
-	y := &s.syncer
+func (y *syncer) runSync() {
 	y.mu.Lock()
 	waiting, checkpoint, thorough := y.waiting, y.checkpoint, y.thorough
 	y.waiting, y.checkpoint, y.thorough, y.wanted = nil, false, false, false
 	y.mu.Unlock()
 
-	began := s.runtime.Mono()
+	began := y.store.runtime.Mono()
 	y.busySince.Store(int64(began))
-	kept, err := s.syncOrCheckpoint(checkpoint, thorough)
-	now := s.runtime.Mono()
+	kept, err := y.syncOrCheckpoint(checkpoint, thorough)
+	now := y.store.runtime.Mono()
 	y.note(asLogSync(now-began), now)
 	y.busySince.Store(0)
 	if err != nil {
-		s.fail(err)
+		y.store.fail(err)
 		return
 	}
 	for _, waiter := range waiting {
 		waiter.worker.Post(waiter.fn)
 	}
-	s.visit(y.checkpointed(kept), (*replica.Replica).Checkpointed)
+	y.store.visit(y.checkpointed(kept), (*replica.Replica).Checkpointed)
 	if thorough {
-		s.truncateLogs()
+		y.truncateLogs()
 	}
 
 	y.mu.Lock()
@@ -145,20 +115,20 @@ func (s *Store) runSync() {
 	y.running = again
 	y.mu.Unlock()
 	if again {
-		s.runtime.Go(TaskSync, s.runSync)
+		y.store.runtime.Go(TaskSync, y.runSync)
 	}
 }
 
 // syncOrCheckpoint lets the engine defer what a quarter of the logs' room can repeat, unless they are short of it.
-func (s *Store) syncOrCheckpoint(checkpoint, thorough bool) (kept bool, err error) {
-	switch room := s.env.Settings().LogMaxBytes; {
+func (y *syncer) syncOrCheckpoint(checkpoint, thorough bool) (kept bool, err error) {
+	switch room := y.store.env.Settings().LogMaxBytes; {
 	case thorough:
-		return true, s.env.Engine.Sync()
+		return true, y.store.env.Engine.Sync()
 	case !checkpoint:
-		return false, s.env.Engine.SyncUndeferred()
-	case s.env.Log.LiveBytes() > room/2:
-		return s.env.Engine.Checkpoint(0)
+		return false, y.store.env.Engine.SyncUndeferred()
+	case y.store.env.Log.LiveBytes() > room/2:
+		return y.store.env.Engine.Checkpoint(0)
 	default:
-		return s.env.Engine.Checkpoint(room / 4)
+		return y.store.env.Engine.Checkpoint(room / 4)
 	}
 }
