@@ -11,3 +11,5 @@
 **What it costs.** A killed node may leave an unfinished upload in the bucket.
 
 **The tests.** `TestALargeFileIsNeverHeldWhole`, `TestFewLargeUploadsAreHeldAtOnce` and `TestACopyThatGetsOnIsNeitherDoubledNorEnded`.
+
+`TestBackupOfABusyKeyToS3StaysWithinMemory` plays it on real nodes.

@@ -11,3 +11,5 @@
 **What it costs.** Catching up competes with requests for the processors.
 
 **The tests.** `TestOnlyTheChangesOfAJobThatFollowsEscapeTheRate`.
+
+`TestFollowingCatchesUpAfterItsPlaceWasAwayForOverAMinute` plays it on real nodes.

@@ -13,3 +13,5 @@ Every other change goes through one loop, `settle`, which also tells an update t
 **The cost.** A poll that loses the race asks again, for up to two seconds.
 
 **The test.** `TestPinExpiresThoughOthersKeepMoving` and `TestChangeThatFindsNoRoomIsRefused`.
+
+`TestSixFollowingBackupsLetPinsAndHistoryExpire` plays it on real nodes.

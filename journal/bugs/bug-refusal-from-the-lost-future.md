@@ -11,3 +11,5 @@
 **The cost.** An old refusal from the last moment before the time may be left out, and its repeat is then judged anew.
 
 **The test.** `TestImageHasNoLaterRefusal`.
+
+`TestRestoreHasNoRefusalFromAfterItsTime` plays it on real nodes.

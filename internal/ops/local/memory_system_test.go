@@ -26,6 +26,7 @@ import (
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/testing/fakes3"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
@@ -40,8 +41,10 @@ func (c *secured) dial(config *tls.Config, options ...grpc.DialOption) *grpc.Cli
 }
 
 // peak is the most that the first node has had resident.
-func (c *secured) peak() int64 {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Node(0).PID()))
+func (c *secured) peak() int64 { return c.peakOf(c.Node(0)) }
+
+func (c *secured) peakOf(n *local.Node) int64 {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
 	if err != nil {
 		c.t.Skip("the node's memory cannot be read: ", err)
 	}
@@ -206,4 +209,34 @@ func TestReaderCannotFillMemoryWithFieldsThatComeTwice(t *testing.T) {
 			_, err = conn.Write(out)
 		}
 	})
+}
+
+// A backup's file ends only between keys, so one key's versions make a file that is larger than node.memory.
+func TestBackupOfABusyKeyToS3StaysWithinMemory(t *testing.T) {
+	s3 := fakes3.Start(false)
+	defer s3.Close()
+	for _, assignment := range fakes3.Env {
+		name, value, _ := strings.Cut(assignment, "=")
+		t.Setenv(name, value)
+	}
+	c := startSecured(t, local.Config{Nodes: 3, Settings: []string{"log.max-bytes=128MiB"}})
+	backUp := func() {
+		_, err := c.Run(t.Context(), "backup", "--to", s3.Place("ledger"))
+		must(t, err)
+	}
+	backUp()
+	noise := rand.NewChaCha8([32]byte{})
+	for range 2240 {
+		value := make([]byte, 256<<10)
+		noise.Read(value)
+		_, err := c.root.Put(t.Context(), []byte("state"), value)
+		must(t, err)
+	}
+	backUp()
+	for i, n := range c.Nodes() {
+		most := c.peakOf(n)
+		if t.Logf("node %d reached %d MiB", i, most>>20); most > nodeMemory*5/4 {
+			t.Errorf("that is over the plan for node.memory=512MiB")
+		}
+	}
 }
