@@ -61,13 +61,13 @@ func TestDifferenceFollowsItsKeysThroughASplitAndAMerge(t *testing.T) {
 	settleDispute(t, s)
 }
 
-// A check would find it too, but begins only while every voter is up.
+// No digest gets through, so C has only the word of A.
 func TestNextLeaderLogsADifferenceThatAFollowerHasKept(t *testing.T) {
 	t.Parallel()
 	s := startWithAReplacedDifference(t, "")
-	do(t, s, "crash B kill", "run 2s", "release digests", "run 1s")
+	do(t, s, "drop sums digest_answer.*index", "release digests", "run 1s")
 	expectSilence(t, s, "C", "a")
-	do(t, s, "start B")
+	do(t, s, "release sums")
 	settleDispute(t, s)
 }
 
