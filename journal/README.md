@@ -25,6 +25,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [no-remnants](decisions/no-remnants.md) | When may a replica clear keys that may have no other copy? |
 | [one-rule-for-disputes](decisions/one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
 | [parts-of-a-replica](decisions/parts-of-a-replica.md) | Where should a replica be cut, so that its parts can change one at a time? |
+| [parts-of-raft](decisions/parts-of-raft.md) | Where should a Raft group of 281 methods be cut, and what did that cost? |
 | [current-reads](decisions/current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [witnessed-reads](decisions/witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](decisions/scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |

@@ -36,4 +36,5 @@ The simulator compares what each store says with what its disk holds.
 
 ## What they found
 
-Nothing. With the tag, the simulator's traces are those of the build without it.
+No bug. With the tag, 200 seeds left the traces of the build without it. The simulator's tests and scripts passed, and so did 40 seeds with damaged disks and the short tests of `node`.
+The mutant `R34 applied` now stops at the entry that it applies too soon, where it used to show only in what a store said afterwards.
