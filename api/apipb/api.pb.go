@@ -238,7 +238,7 @@ func (x Error_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Reason.Descriptor instead.
 func (Error_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // One version of a key.
@@ -2374,6 +2374,87 @@ func (x *RequestStatusResponse) GetTimestamp() int64 {
 	return 0
 }
 
+type NowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NowRequest) Reset() {
+	*x = NowRequest{}
+	mi := &file_api_apipb_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NowRequest) ProtoMessage() {}
+
+func (x *NowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
+func (*NowRequest) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{27}
+}
+
+type NowResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Unix nanoseconds.
+	Timestamp     int64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NowResponse) Reset() {
+	*x = NowResponse{}
+	mi := &file_api_apipb_api_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NowResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NowResponse) ProtoMessage() {}
+
+func (x *NowResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
+func (*NowResponse) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *NowResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // The body of an HTTP error, and the detail of a gRPC status. A failure without
 // one, such as a broken connection, leaves a write's outcome unknown.
 type Error struct {
@@ -2394,7 +2475,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2487,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2500,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{27}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Error) GetReason() Error_Reason {
@@ -2474,7 +2555,7 @@ type Operation_Get struct {
 
 func (x *Operation_Get) Reset() {
 	*x = Operation_Get{}
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2567,7 @@ func (x *Operation_Get) String() string {
 func (*Operation_Get) ProtoMessage() {}
 
 func (x *Operation_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2611,7 @@ type Operation_Put struct {
 
 func (x *Operation_Put) Reset() {
 	*x = Operation_Put{}
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2623,7 @@ func (x *Operation_Put) String() string {
 func (*Operation_Put) ProtoMessage() {}
 
 func (x *Operation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2690,7 @@ type Operation_Field struct {
 
 func (x *Operation_Field) Reset() {
 	*x = Operation_Field{}
-	mi := &file_api_apipb_api_proto_msgTypes[30]
+	mi := &file_api_apipb_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2702,7 @@ func (x *Operation_Field) String() string {
 func (*Operation_Field) ProtoMessage() {}
 
 func (x *Operation_Field) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[30]
+	mi := &file_api_apipb_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2802,7 @@ type Operation_Delete struct {
 
 func (x *Operation_Delete) Reset() {
 	*x = Operation_Delete{}
-	mi := &file_api_apipb_api_proto_msgTypes[31]
+	mi := &file_api_apipb_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2814,7 @@ func (x *Operation_Delete) String() string {
 func (*Operation_Delete) ProtoMessage() {}
 
 func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[31]
+	mi := &file_api_apipb_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2862,7 @@ type Operation_Add struct {
 
 func (x *Operation_Add) Reset() {
 	*x = Operation_Add{}
-	mi := &file_api_apipb_api_proto_msgTypes[32]
+	mi := &file_api_apipb_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2874,7 @@ func (x *Operation_Add) String() string {
 func (*Operation_Add) ProtoMessage() {}
 
 func (x *Operation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[32]
+	mi := &file_api_apipb_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2943,7 @@ type BatchCommitResponse_Outcome struct {
 
 func (x *BatchCommitResponse_Outcome) Reset() {
 	*x = BatchCommitResponse_Outcome{}
-	mi := &file_api_apipb_api_proto_msgTypes[33]
+	mi := &file_api_apipb_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2955,7 @@ func (x *BatchCommitResponse_Outcome) String() string {
 func (*BatchCommitResponse_Outcome) ProtoMessage() {}
 
 func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[33]
+	mi := &file_api_apipb_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3246,11 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aAPPLIED\x10\x02\x12\f\n" +
 	"\bDECLINED\x10\x03\x12\v\n" +
-	"\aPARTIAL\x10\x04\"\xdd\x04\n" +
+	"\aPARTIAL\x10\x04\"\f\n" +
+	"\n" +
+	"NowRequest\"+\n" +
+	"\vNowResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\xdd\x04\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
@@ -3199,7 +3284,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06_totalB\f\n" +
 	"\n" +
 	"_timestampB\v\n" +
-	"\t_replayed2\xed\x05\n" +
+	"\t_replayed2\xa7\x06\n" +
 	"\x04Seam\x121\n" +
 	"\x03Get\x12\x17.seam.api.v1.GetRequest\x1a\x11.seam.api.v1.Item\x12G\n" +
 	"\bBatchGet\x12\x1c.seam.api.v1.BatchGetRequest\x1a\x1d.seam.api.v1.BatchGetResponse\x12;\n" +
@@ -3210,7 +3295,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\bTransfer\x12\x1c.seam.api.v1.TransferRequest\x1a\x1d.seam.api.v1.TransferResponse\x12?\n" +
 	"\x06Commit\x12\x18.seam.api.v1.Transaction\x1a\x1b.seam.api.v1.CommitResponse\x12P\n" +
 	"\vBatchCommit\x12\x1f.seam.api.v1.BatchCommitRequest\x1a .seam.api.v1.BatchCommitResponse\x12V\n" +
-	"\rRequestStatus\x12!.seam.api.v1.RequestStatusRequest\x1a\".seam.api.v1.RequestStatusResponse\x12@\n" +
+	"\rRequestStatus\x12!.seam.api.v1.RequestStatusRequest\x1a\".seam.api.v1.RequestStatusResponse\x128\n" +
+	"\x03Now\x12\x17.seam.api.v1.NowRequest\x1a\x18.seam.api.v1.NowResponse\x12@\n" +
 	"\x05Watch\x12\x19.seam.api.v1.WatchRequest\x1a\x1a.seam.api.v1.WatchResponse0\x01B\"Z github.com/seamkv/seam/api/apipbb\x06proto3"
 
 var (
@@ -3226,7 +3312,7 @@ func file_api_apipb_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_apipb_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_apipb_api_proto_goTypes = []any{
 	(Comparison_Relation)(0),            // 0: seam.api.v1.Comparison.Relation
 	(RequestStatusResponse_State)(0),    // 1: seam.api.v1.RequestStatusResponse.State
@@ -3258,13 +3344,15 @@ var file_api_apipb_api_proto_goTypes = []any{
 	(*BatchCommitResponse)(nil),         // 27: seam.api.v1.BatchCommitResponse
 	(*RequestStatusRequest)(nil),        // 28: seam.api.v1.RequestStatusRequest
 	(*RequestStatusResponse)(nil),       // 29: seam.api.v1.RequestStatusResponse
-	(*Error)(nil),                       // 30: seam.api.v1.Error
-	(*Operation_Get)(nil),               // 31: seam.api.v1.Operation.Get
-	(*Operation_Put)(nil),               // 32: seam.api.v1.Operation.Put
-	(*Operation_Field)(nil),             // 33: seam.api.v1.Operation.Field
-	(*Operation_Delete)(nil),            // 34: seam.api.v1.Operation.Delete
-	(*Operation_Add)(nil),               // 35: seam.api.v1.Operation.Add
-	(*BatchCommitResponse_Outcome)(nil), // 36: seam.api.v1.BatchCommitResponse.Outcome
+	(*NowRequest)(nil),                  // 30: seam.api.v1.NowRequest
+	(*NowResponse)(nil),                 // 31: seam.api.v1.NowResponse
+	(*Error)(nil),                       // 32: seam.api.v1.Error
+	(*Operation_Get)(nil),               // 33: seam.api.v1.Operation.Get
+	(*Operation_Put)(nil),               // 34: seam.api.v1.Operation.Put
+	(*Operation_Field)(nil),             // 35: seam.api.v1.Operation.Field
+	(*Operation_Delete)(nil),            // 36: seam.api.v1.Operation.Delete
+	(*Operation_Add)(nil),               // 37: seam.api.v1.Operation.Add
+	(*BatchCommitResponse_Outcome)(nil), // 38: seam.api.v1.BatchCommitResponse.Outcome
 }
 var file_api_apipb_api_proto_depIdxs = []int32{
 	24, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
@@ -3281,22 +3369,22 @@ var file_api_apipb_api_proto_depIdxs = []int32{
 	23, // 11: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
 	22, // 12: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
 	12, // 13: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
-	31, // 14: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
-	32, // 15: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
-	34, // 16: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
-	35, // 17: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
+	33, // 14: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
+	34, // 15: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
+	36, // 16: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
+	37, // 17: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
 	22, // 18: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
 	22, // 19: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
 	3,  // 20: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
 	3,  // 21: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
 	24, // 22: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
 	20, // 23: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
-	36, // 24: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
+	38, // 24: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
 	1,  // 25: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
 	2,  // 26: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
-	33, // 27: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
+	35, // 27: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
 	25, // 28: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
-	30, // 29: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
+	32, // 29: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
 	4,  // 30: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
 	5,  // 31: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
 	7,  // 32: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
@@ -3307,20 +3395,22 @@ var file_api_apipb_api_proto_depIdxs = []int32{
 	20, // 37: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
 	26, // 38: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
 	28, // 39: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
-	9,  // 40: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
-	3,  // 41: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
-	6,  // 42: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
-	8,  // 43: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
-	15, // 44: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
-	15, // 45: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
-	17, // 46: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
-	19, // 47: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
-	25, // 48: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
-	27, // 49: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
-	29, // 50: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
-	10, // 51: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
-	41, // [41:52] is the sub-list for method output_type
-	30, // [30:41] is the sub-list for method input_type
+	30, // 40: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
+	9,  // 41: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
+	3,  // 42: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
+	6,  // 43: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
+	8,  // 44: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
+	15, // 45: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
+	15, // 46: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
+	17, // 47: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
+	19, // 48: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
+	25, // 49: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
+	27, // 50: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
+	29, // 51: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
+	31, // 52: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
+	10, // 53: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
+	42, // [42:54] is the sub-list for method output_type
+	30, // [30:42] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -3359,23 +3449,23 @@ func file_api_apipb_api_proto_init() {
 		(*Operation_DeleteSpan)(nil),
 	}
 	file_api_apipb_api_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[27].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[30].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[32].OneofWrappers = []any{
 		(*Operation_Field_Text)(nil),
 		(*Operation_Field_CommitTime)(nil),
 		(*Operation_Field_BalanceOf)(nil),
 		(*Operation_Field_SequenceOf)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_apipb_api_proto_rawDesc), len(file_api_apipb_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

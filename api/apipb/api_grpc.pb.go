@@ -35,6 +35,7 @@ const (
 	Seam_Commit_FullMethodName        = "/seam.api.v1.Seam/Commit"
 	Seam_BatchCommit_FullMethodName   = "/seam.api.v1.Seam/BatchCommit"
 	Seam_RequestStatus_FullMethodName = "/seam.api.v1.Seam/RequestStatus"
+	Seam_Now_FullMethodName           = "/seam.api.v1.Seam/Now"
 	Seam_Watch_FullMethodName         = "/seam.api.v1.Seam/Watch"
 )
 
@@ -62,6 +63,8 @@ type SeamClient interface {
 	BatchCommit(ctx context.Context, in *BatchCommitRequest, opts ...grpc.CallOption) (*BatchCommitResponse, error)
 	// Says what became of the request ID of a transaction, or of a write to one key.
 	RequestStatus(ctx context.Context, in *RequestStatusRequest, opts ...grpc.CallOption) (*RequestStatusResponse, error)
+	// Reads the cluster's clock, for a request_date or a read of the past.
+	Now(ctx context.Context, in *NowRequest, opts ...grpc.CallOption) (*NowResponse, error)
 	// Streams every change to a span, once and in order. If the stream breaks, give any node the last position.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
 }
@@ -174,6 +177,16 @@ func (c *seamClient) RequestStatus(ctx context.Context, in *RequestStatusRequest
 	return out, nil
 }
 
+func (c *seamClient) Now(ctx context.Context, in *NowRequest, opts ...grpc.CallOption) (*NowResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NowResponse)
+	err := c.cc.Invoke(ctx, Seam_Now_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *seamClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Seam_ServiceDesc.Streams[0], Seam_Watch_FullMethodName, cOpts...)
@@ -217,6 +230,8 @@ type SeamServer interface {
 	BatchCommit(context.Context, *BatchCommitRequest) (*BatchCommitResponse, error)
 	// Says what became of the request ID of a transaction, or of a write to one key.
 	RequestStatus(context.Context, *RequestStatusRequest) (*RequestStatusResponse, error)
+	// Reads the cluster's clock, for a request_date or a read of the past.
+	Now(context.Context, *NowRequest) (*NowResponse, error)
 	// Streams every change to a span, once and in order. If the stream breaks, give any node the last position.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
 	mustEmbedUnimplementedSeamServer()
@@ -258,6 +273,9 @@ func (UnimplementedSeamServer) BatchCommit(context.Context, *BatchCommitRequest)
 }
 func (UnimplementedSeamServer) RequestStatus(context.Context, *RequestStatusRequest) (*RequestStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RequestStatus not implemented")
+}
+func (UnimplementedSeamServer) Now(context.Context, *NowRequest) (*NowResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Now not implemented")
 }
 func (UnimplementedSeamServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -463,6 +481,24 @@ func _Seam_RequestStatus_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Seam_Now_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NowRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SeamServer).Now(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Seam_Now_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SeamServer).Now(ctx, req.(*NowRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Seam_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -520,6 +556,10 @@ var Seam_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RequestStatus",
 			Handler:    _Seam_RequestStatus_Handler,
+		},
+		{
+			MethodName: "Now",
+			Handler:    _Seam_Now_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

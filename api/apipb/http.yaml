@@ -6,6 +6,7 @@ http:
     - {selector: seam.api.v1.Seam.Get, get: /v1/get}
     - {selector: seam.api.v1.Seam.Scan, get: /v1/scan}
     - {selector: seam.api.v1.Seam.RequestStatus, get: /v1/request-status}
+    - {selector: seam.api.v1.Seam.Now, get: /v1/now}
     - {selector: seam.api.v1.Seam.BatchGet, post: /v1/batch-get, body: "*"}
     - {selector: seam.api.v1.Seam.Put, post: /v1/put, body: "*"}
     - {selector: seam.api.v1.Seam.Delete, post: /v1/delete, body: "*"}

@@ -26,7 +26,7 @@ type service struct {
 
 // Register adds the API to a gRPC server.
 func Register(s *rpc.Server, c *client.Client) {
-	apipb.RegisterSeamServer(s.Through(refuseUnknownFields), &service{c: c})
+	apipb.RegisterSeamServer(s.Through(answerInTime(refuseUnknownFields)), &service{c: c})
 }
 
 var errUnknownField = invalid("the request has a field that this node does not know")
