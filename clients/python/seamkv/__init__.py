@@ -1,0 +1,36 @@
+"""The client of Seam, a replicated key-value store."""
+
+from ._async_client import AsyncClient
+from ._client import Client
+from ._errors import DeclinedError, InvalidError, OutcomeUnknownError, SeamError, UnavailableError
+from ._input import Data, Span
+from ._results import Added, Change, Changes, Committed, Found, Item, Page, RequestStatus, Result, Written
+from ._transaction import BalanceOf, CommitTime, Field, Is, SequenceOf, Transaction
+
+__all__ = [
+    "Added",
+    "AsyncClient",
+    "BalanceOf",
+    "Change",
+    "Changes",
+    "Client",
+    "CommitTime",
+    "Committed",
+    "Data",
+    "DeclinedError",
+    "Field",
+    "Found",
+    "InvalidError",
+    "Is",
+    "Item",
+    "OutcomeUnknownError",
+    "Page",
+    "RequestStatus",
+    "Result",
+    "SeamError",
+    "SequenceOf",
+    "Span",
+    "Transaction",
+    "UnavailableError",
+    "Written",
+]

@@ -1,0 +1,164 @@
+from collections.abc import Sequence
+from dataclasses import KW_ONLY, dataclass
+from typing import Literal
+
+from . import _input as check
+from . import _wire_pb2 as wire
+from ._errors import invalid
+from ._input import Data, Span
+
+
+@dataclass(frozen=True)
+class Is:
+    """Compares one property of a key, on the left, with an operand, as in Is(value="open") or Is("<", version=3).
+
+    Values compare as bytes, not as numbers. An absent key fails every comparison of its value, and its other properties are 0.
+    """
+
+    relation: Literal["==", "!=", "<", ">"] = "=="
+    _: KW_ONLY
+    value: Data | None = None
+    version: int | None = None
+    created: int | None = None
+    modified: int | None = None
+    exists: bool | None = None
+
+
+@dataclass(frozen=True)
+class CommitTime:
+    """The transaction's timestamp."""
+
+
+@dataclass(frozen=True)
+class BalanceOf:
+    """A counter after the transaction, which must add to it."""
+
+    key: str
+
+
+@dataclass(frozen=True)
+class SequenceOf:
+    """Such a counter's version after the transaction. It orders the entries of one account."""
+
+    key: str
+
+
+# A piece of a value: text, or a number that the cluster fills in.
+Field = str | CommitTime | BalanceOf | SequenceOf
+
+
+class Transaction:
+    """Happens wholly, at one timestamp, or not at all. Conditions and reads see the state just before it."""
+
+    def __init__(self) -> None:
+        self._message = wire.Transaction()
+        self._branch = self._message.operations
+        self._first_written = b""
+
+    def when(self, subject: Data | Span, comparison: Is) -> "Transaction":
+        """Requires that a key, or every key of a span, passes a comparison."""
+        if isinstance(subject, Span):
+            condition = wire.Condition(span=_span_of(subject))
+        else:
+            condition = wire.Condition(key_bytes=check.key(subject))
+        getattr(condition, "is").CopyFrom(comparison_of(comparison))
+        self._message.conditions.append(condition)
+        return self
+
+    def otherwise(self) -> "Transaction":
+        """Makes the operations that follow run only if a condition fails. Without any, the transaction is then declined."""
+        self._branch = self._message.otherwise
+        return self
+
+    def get(self, key: Data) -> "Transaction":
+        self._branch.add(get=wire.Operation.Get(key_bytes=check.key(key)))
+        return self
+
+    def scan(self, *, prefix: Data | None = None, start: Data | None = None, end: Data | None = None) -> "Transaction":
+        self._branch.add(scan=_span_of(Span(prefix=prefix, start=start, end=end)))
+        return self
+
+    def put(self, key: Data, value: Data | Sequence[Field]) -> "Transaction":
+        put = wire.Operation.Put(key_bytes=check.key(key))
+        if isinstance(value, (list, tuple)):
+            put.fields.extend([_field_of(field) for field in value])
+        else:
+            put.value_bytes = check.data("a value", value)  # type: ignore[arg-type]
+        self._branch.add(put=put)
+        return self._wrote(put.key_bytes)
+
+    def delete(self, key: Data) -> "Transaction":
+        key = check.key(key)
+        self._branch.add(delete=wire.Operation.Delete(key_bytes=key))
+        return self._wrote(key)
+
+    def delete_span(self, *, prefix: Data | None = None, start: Data | None = None, end: Data | None = None) -> "Transaction":
+        span = _span_of(Span(prefix=prefix, start=start, end=end))
+        self._branch.add(delete_span=span)
+        return self._wrote(span.start_bytes)
+
+    def add(self, key: Data, amount: int, *, min: int | None = None, must_exist: bool = False, return_total: bool = False) -> "Transaction":
+        """Adds to a counter, which is decimal text and 0 if absent. If it would be below min, the transaction is declined."""
+        add = wire.Operation.Add(
+            key_bytes=check.key(key),
+            amount=check.integer("the amount", amount),
+            min=check.optional_integer("min", min),
+            must_exist=check.flag("must_exist", must_exist),
+            return_total=check.flag("return_total", return_total),
+        )
+        self._branch.add(add=add)
+        return self._wrote(add.key_bytes)
+
+    def transfer(
+        self, payer: Data, payee: Data, amount: int, *, min: int | None = None, allow_overdraft: bool = False, must_exist: bool = True
+    ) -> "Transaction":
+        """Is two adds. It is declined if the payer would be left below min, which is 0 by default, or if an account is absent."""
+        payer, payee, amount = check.key(payer), check.key(payee), check.integer("the amount", amount)
+        min, must_exist = check.optional_integer("min", min), check.flag("must_exist", must_exist)
+        if amount < 0:
+            raise invalid("the amount is negative: exchange the payer and the payee")
+        if payer == payee:
+            raise invalid("the payer and the payee are the same key")
+        if not check.flag("allow_overdraft", allow_overdraft):
+            min = min or 0
+        elif min is not None:
+            raise invalid("give either min or allow_overdraft")
+        self._branch.add(add=wire.Operation.Add(key_bytes=payer, amount=-amount, min=min, must_exist=must_exist))
+        self._branch.add(add=wire.Operation.Add(key_bytes=payee, amount=amount, must_exist=must_exist))
+        return self._wrote(payer)
+
+    def _wrote(self, key: bytes) -> "Transaction":
+        self._first_written = self._first_written or key
+        return self
+
+
+_RELATIONS = {"==": "EQUAL", "!=": "NOT_EQUAL", "<": "LESS", ">": "GREATER"}
+
+
+def comparison_of(comparison: Is) -> wire.Comparison:
+    c = comparison
+    if not isinstance(c, Is) or sum(operand is not None for operand in (c.value, c.version, c.created, c.modified, c.exists)) != 1:
+        check.refuse("a comparison", "an Is with one of value, version, created, modified and exists", c)
+    return wire.Comparison(
+        relation=_RELATIONS.get(c.relation) or check.refuse("the relation", '"==", "!=", "<" or ">"', c.relation),
+        value_bytes=None if c.value is None else check.data("value", c.value),
+        version=check.optional_integer("version", c.version),
+        created=check.optional_integer("created", c.created),
+        modified=check.optional_integer("modified", c.modified),
+        exists=c.exists if c.exists is None else check.flag("exists", c.exists),  # type: ignore[arg-type]
+    )
+
+
+def _span_of(span: Span) -> wire.Span:
+    start, end = check.bounds(span)
+    return wire.Span(start_bytes=start, end_bytes=end)
+
+
+def _field_of(field: Field) -> wire.Operation.Field:
+    if isinstance(field, CommitTime):
+        return wire.Operation.Field(commit_time=True)
+    if isinstance(field, BalanceOf):
+        return wire.Operation.Field(balance_of=check.text("a field's key", field.key))
+    if isinstance(field, SequenceOf):
+        return wire.Operation.Field(sequence_of=check.text("a field's key", field.key))
+    return wire.Operation.Field(text=check.text("a field", field))

@@ -1,0 +1,176 @@
+"""The package against nodes that follow a script."""
+
+import asyncio
+import threading
+import unittest
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from functools import partial
+
+import grpc
+
+from seamkv import AsyncClient, Client, DeclinedError, InvalidError, Is, OutcomeUnknownError, Transaction, UnavailableError
+from seamkv import _wire_pb2 as wire
+
+# The nodes' clock, which is years from this machine's.
+NOW = 1_500_000_000_000_000_000
+
+# An answer to a transaction ("commit", "replay" or a reason), or what befalls its whole call ("break" or "hang").
+Step = str | int
+
+# The changes and the checkpoint of each response, by where a feed begins. The first feed then breaks, and the others fall silent.
+FEEDS = {
+    "": [("", 1), ("abc", 0)],
+    "1@c": [("", 1), ("a", 2), ("b", 0)],
+    "2@c": [("", 2), ("bcd", 0), ("e", 3)],
+}
+
+
+class Fake:
+    def __init__(self, test: unittest.TestCase, *steps: Step) -> None:
+        # The last is repeated.
+        self.steps = list(steps)
+        self.batches: list[tuple[int, list[wire.Transaction]]] = []
+        self.readings = 0
+        self.endpoints = [self.serve(test, node) for node in range(2)]
+        self.seam = Client(self.endpoints, insecure=True, timeout=60)
+        test.addCleanup(self.seam.close)
+
+    def serve(self, test: unittest.TestCase, node: int) -> str:
+        handlers = {
+            "Now": grpc.unary_unary_rpc_method_handler(self.now),
+            "BatchCommit": grpc.unary_unary_rpc_method_handler(partial(self.commit, node)),
+            "Watch": grpc.unary_stream_rpc_method_handler(self.watch),
+        }
+        server = grpc.server(ThreadPoolExecutor(16), [grpc.method_handlers_generic_handler("seam.api.v1.Seam", handlers)])
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        test.addCleanup(lambda: server.stop(None).wait())
+        return f"127.0.0.1:{port}"
+
+    def now(self, _: bytes, context: grpc.ServicerContext) -> bytes:
+        self.readings += 1
+        return wire.NowResponse(timestamp=NOW).SerializeToString()
+
+    def commit(self, node: int, request: bytes, context: grpc.ServicerContext) -> bytes:
+        transactions = list(wire.BatchCommitRequest.FromString(request).transactions)
+        self.batches.append((node, transactions))
+        step = self.steps.pop(0) if len(self.steps) > 1 else self.steps[0]
+        if step == "hang":
+            hang(context)
+        if step in ("hang", "break"):
+            context.abort(grpc.StatusCode.UNAVAILABLE, "broken")
+        outcome = {"committed": {"replayed": step == "replay"}} if step in ("commit", "replay") else {"error": {"reason": step}}
+        return wire.BatchCommitResponse(outcomes=[outcome] * len(transactions)).SerializeToString()
+
+    def watch(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+        position = wire.WatchRequest.FromString(request).position
+        for keys, checkpoint in FEEDS.get(position, []):
+            changes, reached = [{"item": {"key": key}} for key in keys], f"{checkpoint}@c" if checkpoint else ""
+            yield wire.WatchResponse(changes=changes, checkpoint=checkpoint, position=reached).SerializeToString()
+        if position:
+            hang(context)
+
+
+def hang(context: grpc.ServicerContext) -> None:
+    ended = threading.Event()
+    if context.add_callback(ended.set):
+        ended.wait()
+
+
+class Retries(unittest.TestCase):
+    def test_each_attempt_goes_to_another_node_with_one_id_and_one_date_from_the_clusters_clock(self) -> None:
+        fake = Fake(self, "break", "hang", "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE", "replay")
+        self.assertFalse(fake.seam.transfer("a", "b", 1).replayed)
+        [first] = fake.batches[0][1]
+        self.assertTrue(len(fake.batches) >= 6 and first.request_id.startswith("a#") and first.request_date == NOW)
+        self.assertEqual({node for node, _ in fake.batches}, {0, 1})
+        self.assertEqual([transactions for _, transactions in fake.batches], [[first]] * len(fake.batches))
+        fake.seam.transfer("a", "b", 1)
+        [second] = fake.batches[-1][1]
+        self.assertTrue(second.request_id != first.request_id and NOW < second.request_date < NOW + 10**12)
+
+    def test_an_error_says_that_nothing_changed_only_if_no_attempt_may_have_applied(self) -> None:
+        for steps, kind, reason in [
+            (["break", "UNAVAILABLE"], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
+            (["OUTCOME_UNKNOWN", "OVERLOADED"], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
+            (["break", "PERMISSION_DENIED"], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
+            (["hang"], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
+            ([999], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
+            (["REQUEST_ID_FORGOTTEN"], OutcomeUnknownError, "REQUEST_ID_FORGOTTEN"),
+            (["break", "BELOW_MIN"], DeclinedError, "BELOW_MIN"),
+        ]:
+            with self.subTest(steps):
+                with self.assertRaises(kind) as caught:
+                    timeout = 2 if reason == "OUTCOME_UNKNOWN" else None
+                    Fake(self, *steps).seam.transfer("a", "b", 1, request_id="id", request_date=NOW, timeout=timeout)
+                error = caught.exception
+                self.assertEqual((error.reason, error.request_id, error.request_date), (reason, "id", NOW))
+        self.assertRaises(UnavailableError, Fake(self, "break").seam.commit, Transaction().get("a"), timeout=0.2)
+
+    def test_transactions_that_are_made_together_go_in_batches_but_for_a_cancelled_one(self) -> None:
+        fake = Fake(self, "commit")
+
+        async def pay() -> None:
+            async with AsyncClient(fake.endpoints, insecure=True, timeout=60) as seam:
+                calls = [asyncio.create_task(seam.transfer("a", "b", 1, request_id=str(i), request_date=NOW)) for i in range(2501)]
+                await asyncio.sleep(0)
+                calls.pop().cancel()
+                await asyncio.gather(*calls)
+
+        asyncio.run(pay())
+        self.assertEqual(max(len(transactions) for _, transactions in fake.batches), 256)
+        self.assertEqual({int(each.request_id) for _, transactions in fake.batches for each in transactions}, set(range(2500)))
+
+    def test_a_feed_that_breaks_or_falls_silent_within_a_timestamp_gives_each_change_once(self) -> None:
+        seen = ""
+        for batch in Fake(self).seam.watch():
+            seen += "".join(change.item.key for change in batch.changes)
+            self.assertEqual(seen, {None: seen, "1@c": "", "2@c": "a", "3@c": "abcde"}[batch.position])
+            if batch.checkpoint == 3:
+                break
+        self.assertEqual(seen, "abcde")
+
+    def test_closing_ends_the_calls_and_the_feeds(self) -> None:
+        seam = Fake(self, "hang").seam
+        with ThreadPoolExecutor() as pool:
+            feed, payment = pool.submit(list, seam.watch(position="9@c")), pool.submit(seam.transfer, "a", "b", 1)
+            seam.now()
+            seam.close()
+            self.assertIsInstance(payment.exception(), (OutcomeUnknownError, UnavailableError))
+            self.assertEqual(feed.result(), [])
+        self.assertRaisesRegex(UnavailableError, "the client is closed", seam.put, "a", "b")
+
+    def test_bad_input_gets_a_clear_error_and_sends_nothing(self) -> None:
+        fake = Fake(self, "commit")
+        seam = fake.seam
+        cases: list[tuple[str, Callable[[], object]]] = [
+            ("an int, and is 70.0", lambda: seam.transfer("a", "b", 70.0)),
+            ("an int", lambda: seam.transfer("a", "b", Decimal(70))),
+            ("an int", lambda: seam.add("a", True)),
+            (r"2\*\*63", lambda: seam.add("a", 2**63)),
+            ("bits", lambda: seam.add("a", 10**5000)),
+            ("negative", lambda: seam.transfer("a", "b", -1)),
+            ("same key", lambda: seam.transfer("a", b"a", 1)),
+            ("either min", lambda: seam.transfer("a", "b", 1, min=0, allow_overdraft=True)),
+            ("True or False", lambda: seam.transfer("a", "b", 1, allow_overdraft="false")),
+            ("request_id", lambda: seam.transfer("a", "b", 1, request_id="")),
+            ("needs a request_id", lambda: seam.transfer("a", "b", 1, request_date=NOW)),
+            ("surrogate", lambda: seam.put("a", "\ud800")),
+            ("surrogate", lambda: seam.put("a", "b", request_id="\udc00")),
+            ("a key", lambda: seam.get("")),
+            ("a value", lambda: seam.put("a", 70)),
+            ("comparison", lambda: seam.put("a", "b", when=Is(version=1, value="a"))),
+            ("comparison", lambda: seam.put("a", "b", when=Is())),
+            ("a list", lambda: seam.get_many("abc")),
+            ("limit", lambda: next(seam.scan(limit=0))),
+            ("far over", lambda: seam.put("a", "x" * (9 << 20), request_id="a", request_date=NOW)),
+            ("either certs", lambda: Client(["db1:7400"])),
+            ("endpoints", lambda: Client("db1:7400", insecure=True)),
+            ("endpoints", lambda: Client(["https://db1:7401"], insecure=True)),
+            ("cannot load", lambda: Client(["db1:7400"], certs=".")),
+        ]
+        for message, call in cases:
+            self.assertRaisesRegex(InvalidError, message, call)
+        self.assertEqual((fake.readings, fake.batches), (0, []))

@@ -1,0 +1,177 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { invalid } from "./errors";
+import type { Data, Integer, Span } from "./input";
+import * as input from "./input";
+import * as wire from "./wire_pb";
+
+/**
+ * Compares one property of a key, on the left, with an operand. Values compare as bytes, not as numbers.
+ * An absent key fails every comparison of its value, and its other properties are 0.
+ */
+export type Comparison =
+  | { exists: boolean }
+  | (({ value: Data } | { version: Integer } | { created: Integer } | { modified: Integer }) & {
+      relation?: "==" | "!=" | "<" | ">";
+    });
+
+/** A piece of a value: text, or a number that the cluster fills in. The counter must be one that the transaction adds to. */
+export type Field = string | { commitTime: true } | { balanceOf: string } | { sequenceOf: string };
+
+export interface AddGuards {
+  /** Declines the transaction if the total would be lower. */
+  min?: Integer;
+  /** Declines it if the key has no value. */
+  mustExist?: boolean;
+  /** Puts the total in the operation's result. */
+  returnTotal?: boolean;
+}
+
+export interface TransferGuards {
+  /** The least that the payer may be left with. It is 0 by default. */
+  min?: Integer;
+  /** Lets the payer go below 0 without limit, in place of `min`. */
+  allowOverdraft?: boolean;
+  /** Unless this is false, the transfer is declined if either account is absent. */
+  mustExist?: boolean;
+}
+
+type Operation = MessageInitShape<typeof wire.OperationSchema>;
+
+/** Happens wholly, at one timestamp, or not at all. Conditions and reads see the state just before it. */
+export class Transaction {
+  readonly #conditions: MessageInitShape<typeof wire.ConditionSchema>[] = [];
+  readonly #operations: Operation[] = [];
+  #otherwise: Operation[] | undefined;
+  /** @internal */
+  firstWritten: Uint8Array | undefined;
+
+  /** Requires that a key, or every key of a span, passes a comparison. */
+  when(subject: Data | Span, comparison: Comparison): this {
+    const isSpan = typeof subject === "object" && !(subject instanceof Uint8Array);
+    const where = isSpan ? { span: spanOf(subject) } : { keyBytes: input.key(subject) };
+    this.#conditions.push({ ...where, is: comparisonOf(comparison) });
+    return this;
+  }
+
+  /** Makes the operations that follow run only if a condition fails. Without any, the transaction is then declined. */
+  otherwise(): this {
+    this.#otherwise ??= [];
+    return this;
+  }
+
+  get(key: Data): this {
+    return this.#then({ case: "get", value: { keyBytes: input.key(key) } });
+  }
+
+  scan(span: Span): this {
+    return this.#then({ case: "scan", value: spanOf(span) });
+  }
+
+  put(key: Data, value: Data | readonly Field[]): this {
+    const keyBytes = input.key(key);
+    const content = Array.isArray(value) ? { fields: value.map(fieldOf) } : { valueBytes: input.bytes("a value", value as Data) };
+    return this.#then({ case: "put", value: { keyBytes, ...content } }, keyBytes);
+  }
+
+  delete(key: Data): this {
+    const keyBytes = input.key(key);
+    return this.#then({ case: "delete", value: { keyBytes } }, keyBytes);
+  }
+
+  deleteSpan(span: Span): this {
+    const value = spanOf(span);
+    return this.#then({ case: "deleteSpan", value }, value.startBytes);
+  }
+
+  /** Adds to a counter, which is decimal text and 0 if absent. */
+  add(key: Data, amount: Integer, guards: AddGuards = {}): this {
+    input.only(guards, ["min", "mustExist", "returnTotal"]);
+    const value = {
+      keyBytes: input.key(key),
+      amount: input.integer("the amount", amount),
+      min: input.optionalInteger("min", guards.min),
+      mustExist: input.flag("mustExist", guards.mustExist),
+      returnTotal: input.flag("returnTotal", guards.returnTotal),
+    };
+    return this.#then({ case: "add", value }, value.keyBytes);
+  }
+
+  /** Is two adds. By default it refuses an overdraft and a missing account. */
+  transfer(from: Data, to: Data, amount: Integer, guards: TransferGuards = {}): this {
+    input.only(guards, ["min", "allowOverdraft", "mustExist"]);
+    const [payer, payee, sum] = [input.key(from), input.key(to), input.integer("the amount", amount)];
+    const mustExist = input.flag("mustExist", guards.mustExist, true);
+    const overdraft = input.flag("allowOverdraft", guards.allowOverdraft);
+    const min = input.optionalInteger("min", guards.min);
+    if (sum < 0n) {
+      throw invalid("the amount is negative: exchange the payer and the payee");
+    }
+    if (Buffer.compare(payer, payee) === 0) {
+      throw invalid("the payer and the payee are the same key");
+    }
+    if (overdraft && min !== undefined) {
+      throw invalid("give either min or allowOverdraft");
+    }
+    const debit = { keyBytes: payer, amount: -sum, min: overdraft ? undefined : (min ?? 0n), mustExist };
+    this.#then({ case: "add", value: debit }, payer);
+    return this.#then({ case: "add", value: { keyBytes: payee, amount: sum, mustExist } });
+  }
+
+  /** @internal Returns a copy, which later calls do not change. */
+  message(): MessageInitShape<typeof wire.TransactionSchema> {
+    return { conditions: this.#conditions.slice(), operations: this.#operations.slice(), otherwise: this.#otherwise?.slice() };
+  }
+
+  #then(kind: Operation["kind"], written?: Uint8Array): this {
+    (this.#otherwise ?? this.#operations).push({ kind });
+    this.firstWritten ??= written;
+    return this;
+  }
+}
+
+function spanOf(span: Span): ReturnType<typeof input.span> {
+  input.only(span, input.spanOptions);
+  return input.span(span);
+}
+
+const { EQUAL, NOT_EQUAL, LESS, GREATER } = wire.Comparison_Relation;
+const relations = new Map([
+  ["==", EQUAL],
+  ["!=", NOT_EQUAL],
+  ["<", LESS],
+  [">", GREATER],
+]);
+
+/** @internal */
+export function comparisonOf(comparison: Comparison): MessageInitShape<typeof wire.ComparisonSchema> {
+  const { relation: sign = "==", ...operands } = { relation: undefined, ...comparison };
+  const relation = relations.get(sign) ?? input.refuse("relation", '"==", "!=", "<" or ">"', sign);
+  const [name, value] = sole(operands);
+  if (name === "value") {
+    return { relation, operand: { case: "valueBytes", value: input.bytes(name, value as Data) } };
+  }
+  if (name === "version" || name === "created" || name === "modified") {
+    return { relation, operand: { case: name, value: input.integer(name, value as Integer) } };
+  }
+  if (name === "exists" && typeof value === "boolean") {
+    return { relation, operand: { case: name, value } };
+  }
+  return input.refuse("a comparison", "one of value, version, created, modified and exists", comparison);
+}
+
+function fieldOf(field: Field): MessageInitShape<typeof wire.Operation_FieldSchema> {
+  const [name, value] = typeof field === "string" ? ["text", field] : sole({ ...field });
+  if (name === "text" || name === "balanceOf" || name === "sequenceOf") {
+    return { kind: { case: name, value: input.text(name, value as string) } };
+  }
+  if (name === "commitTime" && value === true) {
+    return { kind: { case: name, value } };
+  }
+  return input.refuse("a field", "a string, or one of commitTime, balanceOf and sequenceOf", field);
+}
+
+/** Returns the name and the value of an object's property, if it has just one. */
+function sole(object: object): [name?: string, value?: unknown] {
+  const [first, second] = Object.entries(object);
+  return first && !second ? first : [];
+}
