@@ -4,6 +4,7 @@ TOOLS := bin/tools
 GOTEST := go test -pgo=off -count=1 -timeout 15m
 
 .PHONY: build release client-module demo check test test-race test-system test-known-bugs test-bench test-containers test-times chaos threads sim model mutants lint lint-modules generate reference
+.PHONY: test-clients lint-clients generate-clients
 
 build:
 	go build -o bin/seam ./cmd/seam
@@ -107,6 +108,22 @@ lint-modules: $(TOOLS)/buf
 generate: $(TOOLS)/buf
 	$(TOOLS)/buf generate
 	go generate ./client
+
+# The packages for TypeScript and Python need Node, and what .ci/install-system-packages installs.
+# The tag keeps their tests out of "make test". They are installed outside the checkout first.
+NODE_MODULES := clients/typescript/node_modules
+test-clients:
+	dir=$$(mktemp -d) && trap 'rm -rf "$$dir"' EXIT && clients/install.sh "$$dir" && SEAM_PACKAGES=$$dir $(GOTEST) -tags clients ./clients
+
+lint-clients: $(NODE_MODULES)
+	go vet -tags clients ./clients
+	clients/lint.sh
+
+generate-clients: $(NODE_MODULES)
+	clients/generate.sh
+
+$(NODE_MODULES): clients/typescript/package-lock.json
+	cd clients/typescript && npm ci --ignore-scripts --no-audit --no-fund
 
 # The tables of commands, settings and metrics in docs/reference.md.
 reference:

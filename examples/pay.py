@@ -21,7 +21,7 @@ if certs := os.environ.get("SEAM_CERTS"):
     tls.load_cert_chain(f"{certs}/client.crt", f"{certs}/client.key")
 
 
-def post(url, request):
+def post(url: str, request: dict[str, object]) -> tuple[int, str]:
     try:
         with urllib.request.urlopen(url, json.dumps(request).encode(), timeout=20, context=tls) as response:
             return response.status, response.read().decode()
@@ -29,7 +29,7 @@ def post(url, request):
         return response.code, response.read().decode()
 
 
-def call(path, request):
+def call(path: str, request: dict[str, object]) -> tuple[int, str]:
     """The request ID makes it safe to ask again. Only Seam's own 400 or 422 is a no: after anything else, the payment may have been made."""
     deadline = time.monotonic() + 60
     while time.monotonic() < deadline:

@@ -33,6 +33,7 @@ var suites = []suite{
 	{name: "salvages", module: ".", folders: re(`/salvage$`), tests: re(`^TestEveryStateOfAPaymentIsSettledSafely$`), args: []string{"-lossy-ranges=2"}},
 	{name: "bench", module: "bench"},
 	{name: "containers", module: "deploy/containers"},
+	{name: "clients", before: "make lint-clients", command: "make test-clients"},
 	{name: "build", command: "make build"},
 }
 

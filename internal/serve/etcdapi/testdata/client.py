@@ -1,6 +1,7 @@
 """Uses a node through gRPC's C core, whose HTTP/2 shares no code with Go's."""
 import os
 import sys
+from collections.abc import Callable
 
 import etcd3
 import grpc
@@ -10,12 +11,12 @@ address = sys.argv[1]
 tls = dict(zip(["ca_cert", "cert_key", "cert_cert"], sys.argv[2:]))
 
 
-def connect(*options):
+def connect(*options: tuple[str, int]) -> etcd3.Etcd3Client:
     options = [("grpc.max_receive_message_length", -1), *options]
     return etcd3.client(*address.split(":"), grpc_options=options, timeout=60, **tls)
 
 
-def code_of(call, *args, **options):
+def code_of(call: Callable[..., object], *args: object, **options: object) -> grpc.StatusCode | None:
     try:
         call(*args, **options)
     except grpc.RpcError as error:
