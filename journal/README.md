@@ -102,6 +102,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [round-trips](decisions/round-trips.md) | What do packets and wake-ups cost a lightly loaded server, and what waits around a pause or a kill? |
 | [client](decisions/client.md) | How does the Go client batch, route and wait? |
 | [client-module](decisions/client-module.md) | How does a Go program get the client without the node's API or dependencies? |
+| [packages](decisions/packages.md) | How do TypeScript and Python batch, get past a frozen node, and date their request IDs? |
 | [client-cost](decisions/client-cost.md) | What do the Go client and the driver spend on a request, and how was the whole job measured? |
 | [failover](decisions/failover.md) | Why did a few ranges take a second to elect a leader after a kill? |
 | [transaction-api](decisions/transaction-api.md) | What does a transaction look like in Go, and how does etcd's `Txn` become one? |
