@@ -29,7 +29,7 @@ So no claim about the log or a quorum could be checked without reading them all,
 
 Each also has the five methods of `wiring`, which they share. The package grew from 4,381 lines to 4,886, with its essay.
 
-**The public surface as a whole hardly shrank**, from 108 methods to 102. Nearly every one had a caller, and only twelve could be folded into four. To go further, the callers must ask for less:
+**The public surface as a whole hardly shrank**, from 108 methods to 102. Nearly every one had a caller. Fourteen were folded into four, and the five parts each need one to reach them. To go further, the callers must ask for less:
 admission and the controller each ask Raft many small questions about its health, which one published summary might answer.
 
 Each upward call had to become a result or be named. `Log.append` returns what it found in the entries, where it used to halt the replica and recount its members.
