@@ -90,6 +90,8 @@ with the node's draining and the right of a node's certificate to report a diffe
 
 `TestRecordOfACallThatWasSwappedBeforeTheUpgradeIsFound` was the expected failure, and passes unchanged.
 
+**The cost.** Three real nodes of 0.2 with 1,001 ranges and 50 MB of values were killed, and started with 0.4 on three cores. All had compared everything after 7.1 s. That is one run.
+
 **Two cases are edges of the fault model**, and [the guarantees](../../docs/guarantees.md) say so. A cluster's only node has no peer.
 And a folder that 0.3 has already compared by reads no longer shows that it was ever inherited: its file `UNCOMPARED` is gone, and compaction renames its tables. To compare every folder of 0.3 would hold each node
 of a rolling upgrade for the paced checks of its 0.3 leaders. What could be left in one lasts until its range's first periodic check under either release, which takes an hour on average.

@@ -34,4 +34,6 @@ The folder's version is saved before the store opens. That save must not hide th
 | `TestRollingUpgradeDuringAStorm` | Version 4 has no format of its own yet. So any batch whose sender may use it must find its receiver's folder already closed to the earlier build. The stand-in checked that only for entries that compressed. |
 | Package `baselines` | Seven archives of 0.3 join those of 0.1 and 0.2. Two are folders of 0.2 that 0.3 has run, with and without `seam upgrade`. One has five nodes that were killed as ranges took two voters at once. |
 
+In `upgrade-calm`, at 2,000 operations a second on three cores, none failed and the longest write took 50 ms. The tests that open the archives also passed with the clock 400 days ahead, when their pins have long expired.
+
 No archive has a `--log-dir`, since its link is an absolute path, or a store that was set aside.
