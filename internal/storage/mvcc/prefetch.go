@@ -8,7 +8,6 @@ import (
 // A Lookahead gathers a few keys that are about to be read, so that the processor can load their versions together.
 type Lookahead struct {
 	n      int
-	keys   [LookaheadKeys][]byte
 	sought [LookaheadKeys]pointread.Sought
 }
 
@@ -17,7 +16,7 @@ const LookaheadKeys = prefetch.Group
 
 // Add notes that a key will be read at a timestamp.
 func (l *Lookahead) Add(key []byte, at int64) {
-	l.keys[l.n], l.sought[l.n] = key, pointread.Sought{Hash: pointread.Hash(key), At: at}
+	l.sought[l.n] = pointread.Sought{Hash: pointread.Hash(key), At: at}
 	l.n++
 }
 
@@ -50,23 +49,5 @@ func (e *Engine) Prefetch(l *Lookahead) {
 		}
 	}
 	e.cache.Prefetch(l.sought[:l.n])
-	e.prefetchFilters(l)
-	clear(l.keys[:l.n])
 	l.n = 0
-}
-
-// prefetchFilters is for the keys that the cache lacks, as far as they fit on the stack.
-func (e *Engine) prefetchFilters(l *Lookahead) {
-	var room [LookaheadKeys * 64]byte
-	var prefixes [LookaheadKeys][]byte
-	stored, n := room[:0], 0
-	for i, key := range l.keys[:l.n] {
-		if from := len(stored); l.sought[i].Lacking && from+len(key)+3 <= len(room) {
-			stored = appendKey(stored, key, kindVersion)
-			prefixes[n], n = stored[from:], n+1
-		}
-	}
-	if n > 0 {
-		e.tables.Prefetch(prefixes[:n])
-	}
 }

@@ -12,8 +12,6 @@ type Sought struct {
 	At   int64
 	// Replaced is set if the key will then get a new version.
 	Replaced bool
-	// Prefetch sets Lacking if the cache seems not to have the key.
-	Lacking bool
 	// position is of the node that was last prefetched for it, or 0 once there is no other.
 	position uint64
 }
@@ -41,7 +39,6 @@ func (c *Cache) Prefetch(group []Sought) {
 				x.position = max(x.position, slot>>tagBits)
 			}
 		}
-		x.Lacking = x.position == 0 || x.position+uint64(len(s.ring)) < s.end
 		prefetch.Slice(s.peek(x.position))
 	}
 	for hop, more := 0, true; more && hop < prefetchHops; hop++ {

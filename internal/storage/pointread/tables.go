@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
@@ -132,7 +131,9 @@ func (s *Tables) Seek(f *Lookup) (ts int64, ok bool) {
 // table that has one, since a compaction may cut between two versions and move the newer down.
 func (s *Tables) latest(f *Lookup, probes []probe, prefix []byte, hash uint64) (ts int64, deleted bool, err error) {
 	c := &f.cursor
-	prefetchEach(probes, hash)
+	for i := range probes { // so that they wait for memory together
+		probes[i].prefetch(hash)
+	}
 	for i := range probes {
 		t := probes[i].table
 		if !probes[i].mayHave(hash) || t.endsBefore(prefix) {
@@ -151,31 +152,6 @@ func (s *Tables) latest(f *Lookup, probes []probe, prefix []byte, hash uint64) (
 		}
 	}
 	return ts, deleted, nil
-}
-
-func prefetchEach(probes []probe, hash uint64) {
-	for i := range probes {
-		probes[i].prefetch(hash)
-	}
-}
-
-// Prefetch has the processor load the filters that Seek will ask about some stored keys without
-// their timestamps, of which there are at most prefetch.Group. Their waits for memory then overlap.
-func (s *Tables) Prefetch(prefixes [][]byte) {
-	l := s.pin()
-	defer l.unpin()
-	if !l.listed {
-		return
-	}
-	var room [prefetch.Group][]probe
-	found := room[:len(prefixes)]
-	l.probes.AtEach(prefixes, found)
-	for _, probes := range found {
-		prefetch.Whole(probes)
-	}
-	for i, probes := range found {
-		prefetchEach(probes, filterHash(prefixes[i]))
-	}
 }
 
 func (s *Tables) sample(probes []probe) {
