@@ -13,8 +13,8 @@ import (
 	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
-// packBytes is about the size of the largest pack.
-const packBytes = 256 << 10
+// packBytes is about the size of the largest pack. Pebble allocates anew for each block of 256 KiB or more that it writes.
+const packBytes = 64 << 10
 
 // packs make changes durable that cannot wait for their buffer's flush. A pack is one of Pebble's
 // entries, and holds some of one buffer's items. Only packs and receipts pass through Pebble's
@@ -171,7 +171,7 @@ func (e *Engine) packDue() ([]trackMark, error) {
 			p.encoded = p.encoded[:0]
 		}
 	}
-	if cap(p.encoded) > 2*packBytes {
+	if cap(p.encoded) > maxIdleBatch {
 		p.encoded = nil
 	}
 	return marks, e.commit(b)

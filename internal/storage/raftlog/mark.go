@@ -45,6 +45,8 @@ type mark struct {
 	// found is set if either head was sound, and overtaken if the other mark was destroyed, and so may have been the next.
 	found, overtaken bool
 	tail             tail
+	// head is room for the next, since there is one for every sync.
+	head [pageBytes]byte
 }
 
 // tail is the XOR of the pages of a segment's first bytes.
@@ -157,7 +159,8 @@ func (l *Log) writeMark(sequence uint64) error {
 	if m.file == nil || sequence == m.sequence {
 		return nil
 	}
-	head, sum := make([]byte, pageBytes), checksum(m.tail.parity[:])
+	clear(m.head[:]) // WriteAt may change its argument
+	head, sum := m.head[:], checksum(m.tail.parity[:])
 	le.PutUint64(head, sequence)
 	le.PutUint32(head[8:], checksum(head[:8]))
 	le.PutUint64(head[12:], m.tail.segment)
