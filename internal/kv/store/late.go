@@ -37,12 +37,11 @@ type lateReplica struct {
 	at time.Duration
 }
 
-// endWindow begins another if that is due, and returns the turns of the last.
-func (a *lateLine) endWindow(now time.Duration) (turns int, ended bool) {
-	if turns, ended = a.turns, now >= a.windowAt+lateBy; ended {
-		a.wasBusy, a.turns, a.windowAt = turns >= busyFrom && now < a.windowAt+2*lateBy || a.always, 0, now
+// endWindow begins another if that is due.
+func (a *lateLine) endWindow(now time.Duration) {
+	if now >= a.windowAt+lateBy {
+		a.wasBusy, a.turns, a.windowAt = a.turns >= busyFrom && now < a.windowAt+2*lateBy || a.always, 0, now
 	}
-	return turns, ended
 }
 
 func (a *lateLine) putOff(r *replica.Replica, now time.Duration) bool {

@@ -29,24 +29,17 @@ type delivery struct {
 
 // Receive takes a batch from another store, and keeps its frames and messages, but not the lists of them. One for a third store is passed on.
 func (s *Store) Receive(b *wire.Batch) {
-	if due := s.receive(b); due != nil {
-		due.wake()
-	}
-}
-
-// receive may return the scheduler of a worker whose round the caller must bring about.
-func (s *Store) receive(b *wire.Batch) (due *scheduler) {
 	if s.stopped.Load() {
-		return nil
+		return
 	}
 	if s.Ended() || b.EndedIn != 0 {
 		s.receiveAfterEnd(b)
-		return nil
+		return
 	}
 	if b.Via == s.env.Store && !b.Relayed {
 		b.Relayed = true
 		s.network.Send(b)
-		return nil
+		return
 	}
 	ok, reply, change := s.env.Peers.Admit(b)
 	if reply != nil {
@@ -55,10 +48,9 @@ func (s *Store) receive(b *wire.Batch) (due *scheduler) {
 	if change != nil {
 		s.announce(*change)
 	}
-	if !ok {
-		return nil
+	if ok {
+		s.dispatch(b)
 	}
-	return s.dispatch(b)
 }
 
 // Refused takes the network's word that a store's address turns connections away.
@@ -75,16 +67,11 @@ func senderOf(b *wire.Batch) raftgroup.Sender {
 	return raftgroup.Sender{Store: b.From, Incarnation: b.FromIncarnation, Boot: b.FromBoot}
 }
 
-// dispatch wakes the workers that are due, but for the one that it returns.
-func (s *Store) dispatch(b *wire.Batch) (due *scheduler) {
+// dispatch takes each part of a batch to whoever it is for.
+func (s *Store) dispatch(b *wire.Batch) {
 	if len(b.Frames)+len(b.Messages) > 0 {
 		for _, w := range s.workers {
-			if !w.accept(b) {
-				continue
-			} else if due != nil {
-				due.wake()
-			}
-			due = &w.scheduler
+			w.accept(b)
 		}
 	}
 	if b.ReadIndexRequest != nil {
@@ -99,18 +86,17 @@ func (s *Store) dispatch(b *wire.Batch) (due *scheduler) {
 	if grant := b.IdGrant; grant.GetBoot() == s.env.Boot {
 		s.ids.add(grant)
 	}
-	return due
 }
 
-// accept puts the batch's frames and messages for this worker in its inbox, and reports whether a round is now due.
-func (w *worker) accept(b *wire.Batch) bool {
+// accept puts the batch's frames and messages for this worker in its inbox.
+func (w *worker) accept(b *wire.Batch) {
 	myFrame := func(f *wire.Frame) bool { return f.ToWorker == uint32(w.loop) }
 	mine := func(m *wire.Message) bool { return w.store.workerOf(m.Range) == w }
 	if !slices.ContainsFunc(b.Frames, myFrame) && !slices.ContainsFunc(b.Messages, mine) {
-		return false
+		return
 	}
 	from := senderOf(b)
-	return w.scheduler.fill(func(in *inbox) {
+	w.scheduler.deposit(func(in *inbox) {
 		for _, f := range b.Frames {
 			if myFrame(f) && in.bytes < maxInboxBytes {
 				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from}), in.bytes+frameWeight(f)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,9 +16,8 @@ type Running struct {
 // Start opens a store and runs its loops. It supplies cfg.Runtime itself.
 func Start(cfg Config) (*Running, error) {
 	m := &machine{started: cmp.Or(cfg.Epoch, time.Now()), failed: make(chan error, 1), stop: make(chan struct{}), flushes: make(chan func())}
-	m.loops = make([]loopState, max(cfg.Workers, 1)+1)
-	for i := range m.loops {
-		m.loops[i].wake, m.loops[i].timer = make(chan struct{}, 1), time.NewTimer(0)
+	for range max(cfg.Workers, 1) + 1 {
+		m.wakes = append(m.wakes, make(chan struct{}, 1))
 	}
 	cfg.Runtime, cfg.watchReads = m, true
 	s, err := Open(cfg)
@@ -27,7 +25,6 @@ func Start(cfg Config) (*Running, error) {
 		return nil, err
 	}
 	for loop := range s.Loops() {
-		m.loops[loop].lent = func() { m.runLent(s, loop) }
 		m.work.Go(func() { m.runLoop(s, loop) })
 	}
 	m.work.Go(m.runFlushes)
@@ -71,24 +68,11 @@ func (r *Running) Stop() error {
 // machine is the real Runtime.
 type machine struct {
 	started time.Time
-	loops   []loopState
-	// lendAt is when a reader may next run a round.
-	lendAt  atomic.Int64
+	wakes   []chan struct{} // one for each loop
 	flushes chan func()
 	failed  chan error
 	stop    chan struct{}
 	work    sync.WaitGroup
-}
-
-type loopState struct {
-	wake  chan struct{}
-	timer *time.Timer
-	// running is held for a round, and guards setFor, which is the timer's time.
-	running sync.Mutex
-	setFor  time.Duration
-	// took is the length of the last round, and lent runs one on the caller's goroutine.
-	took atomic.Int64
-	lent func()
 }
 
 func (m *machine) Wall() int64         { return time.Now().UnixNano() }
@@ -120,40 +104,27 @@ func (m *machine) runFlushes() {
 
 func (m *machine) Wake(loop int) {
 	select {
-	case m.loops[loop].wake <- struct{}{}:
+	case m.wakes[loop] <- struct{}{}:
 	default:
 	}
 }
 
 func (m *machine) runLoop(s *Store, loop int) {
-	l := &m.loops[loop]
-	defer l.timer.Stop()
+	timer, setFor := time.NewTimer(0), time.Duration(0)
+	defer timer.Stop()
 	for {
 		select {
 		case <-m.stop:
 			return
-		case <-l.wake:
-			l.running.Lock()
-		case <-l.timer.C:
-			l.running.Lock()
-			l.setFor = 0
+		case <-m.wakes[loop]:
+		case <-timer.C:
+			setFor = 0
 		}
-		m.round(s, loop)
-		l.running.Unlock()
+		if next, now := s.Run(loop), m.Mono(); next <= now {
+			m.Wake(loop)
+		} else if next != setFor {
+			setFor = next
+			timer.Reset(next - now)
+		}
 	}
-}
-
-// round runs one, with the loop's lock held.
-func (m *machine) round(s *Store, loop int) (took time.Duration) {
-	l, began := &m.loops[loop], m.Mono()
-	next := s.Run(loop)
-	now := m.Mono()
-	switch l.took.Store(int64(now - began)); {
-	case next <= now:
-		m.Wake(loop)
-	case next != l.setFor:
-		l.setFor = next
-		l.timer.Reset(next - now)
-	}
-	return now - began
 }

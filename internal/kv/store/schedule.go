@@ -3,7 +3,6 @@ package store
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -33,7 +32,6 @@ const (
 //     other stores' appends off to a later sync (journal/decisions/coordinator-speed.md). Followers apply them between two waves.
 //   - Backlogs. Followers that have much to apply take turns (backlog.go).
 //   - Late apply. On a busy worker, followers apply plain writes several at a time (late.go).
-//   - Lending. A socket's reader may run the round of a worker that is not loaded (lend.go).
 type scheduler struct {
 	runtime Runtime
 	loop    int
@@ -47,8 +45,6 @@ type scheduler struct {
 	awaited     awaited
 	// woken is set from when it is until it takes the inbox.
 	woken bool
-	// loaded keeps readers from running its rounds.
-	loaded atomic.Bool
 
 	// The rest belongs to the round.
 
@@ -69,18 +65,9 @@ type awaited struct{ log, acks bool }
 
 // deposit runs fill on the inbox, and wakes the worker if that is now due.
 func (s *scheduler) deposit(fill func(*inbox)) {
-	if s.fill(fill) {
-		s.wake()
-	}
-}
-
-func (s *scheduler) wake() { s.runtime.Wake(s.loop) }
-
-// fill is deposit, but leaves it to the caller to bring about the round.
-func (s *scheduler) fill(fill func(*inbox)) (due bool) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	fill(&s.inbox)
+	due := false
 	if !s.woken && s.wanted() {
 		now := s.runtime.Mono()
 		if s.inbox.since == 0 {
@@ -89,8 +76,12 @@ func (s *scheduler) fill(fill func(*inbox)) (due bool) {
 		due = now >= s.gatherUntil
 		s.woken = due
 	}
-	return due
+	if s.mu.Unlock(); due {
+		s.wake()
+	}
 }
+
+func (s *scheduler) wake() { s.runtime.Wake(s.loop) }
 
 func (s *scheduler) wanted() bool {
 	in := &s.inbox
@@ -163,9 +154,7 @@ func (s *scheduler) inWave(now time.Duration) bool { return now < s.waveUntil }
 // choose picks, of a round's replicas, those that somebody is waiting for and those that apply after them.
 // The others wait in a line. It reorders active, and the caller clears rest.
 func (s *scheduler) choose(active []*replica.Replica, now time.Duration) (awaited, rest []*replica.Replica) {
-	if turns, ended := s.late.endWindow(now); ended {
-		s.loaded.Store(turns >= loadedFrom)
-	}
+	s.late.endWindow(now)
 	awaited, rest = active[:0], s.due[:0]
 	for _, r := range active {
 		switch {

@@ -103,9 +103,7 @@ func (s *Store) send(b *wire.Batch) bool {
 	}
 	if b.To == s.env.Store {
 		b.From, b.FromBoot = s.env.Store, s.env.Boot
-		if due := s.dispatch(b); due != nil {
-			due.wake()
-		}
+		s.dispatch(b)
 		return true
 	}
 	out := s.env.Peers.Address(b)

@@ -85,7 +85,7 @@ type Store struct {
 	// damage is the first bad page that was met.
 	damage atomic.Pointer[error]
 	spared func() bool
-	// visitors counts the calls of Submit that are under way, and the rounds that readers are running.
+	// visitors counts the calls of Submit that are under way.
 	visitors atomic.Int64
 
 	installed, subsumed, collected atomic.Uint64

@@ -112,9 +112,7 @@ func (c *threaded) deliver(i int) {
 		select {
 		case b := <-c.inboxes[i]:
 			if s := c.stores[i].Load(); s != nil {
-				if round := s.Deliver(b); round != nil {
-					round()
-				}
+				s.Receive(b)
 			}
 		case <-c.ctx.Done():
 			return

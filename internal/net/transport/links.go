@@ -47,8 +47,8 @@ type Links struct {
 	sent, dropped, dials, dialing, open, bad atomic.Int64
 }
 
-// A receiver takes a frame. It may return an errand, which the connection's reader then runs, and which may block.
-type receiver func(from uint64, frame []byte) (errand func(), _ error)
+// A receiver takes a frame.
+type receiver func(from uint64, frame []byte) error
 
 // A Judge decides which stores are alive, and shares its evidence with the links.
 type Judge interface {
@@ -67,7 +67,7 @@ type Stats struct {
 // Incoming frames go to receive, from one goroutine for each peer, and are valid
 // only during the call; an error ends the connection.
 func (e *Endpoint) NewLinks(lane Lane, idle time.Duration, receive func(from uint64, frame []byte) error) *Links {
-	return (&Links{e: e, lane: lane, idle: idle}).listen(func(from uint64, frame []byte) (func(), error) { return nil, receive(from, frame) })
+	return (&Links{e: e, lane: lane, idle: idle}).listen(receive)
 }
 
 func (ls *Links) listen(receive receiver) *Links {

@@ -21,9 +21,8 @@ type Network struct {
 // Store is what a Network serves.
 type Store interface {
 	Judge
-	// Deliver may keep the messages within the batch. The batch, its lists and its ReadIndexRequest are used again.
-	// It may return an errand for the reader, which is relieved within ackDelay if that blocks.
-	Deliver(*wire.Batch) (errand func())
+	// Receive may keep the messages within the batch. The batch, its lists and its ReadIndexRequest are used again.
+	Receive(*wire.Batch)
 }
 
 // An arrival is the memory that a batch is decoded into.
@@ -51,20 +50,20 @@ func (a *arrival) release() {
 
 // NewNetwork opens the store's lanes.
 func NewNetwork(e *Endpoint, st Store) *Network {
-	deliver := func(from uint64, frame []byte) (func(), error) {
+	deliver := func(from uint64, frame []byte) error {
 		a := arrivals.Get().(*arrival)
 		defer a.release()
 		if err := a.decode(frame); err != nil {
-			return nil, err
+			return err
 		}
 		b := &a.batch
 		if sender, receiver := b.Hop(); sender != from || receiver != e.store {
-			return nil, fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
+			return fmt.Errorf("a batch from %d to %d on a connection from %d to %d", b.From, b.To, from, e.store)
 		}
-		if b.Relayed && e.shuns(b) {
-			return nil, nil
+		if !b.Relayed || !e.shuns(b) {
+			st.Receive(b)
 		}
-		return st.Deliver(b), nil
+		return nil
 	}
 	e.Handle(Lane_TUNNEL, e.serveTunnel)
 	return &Network{

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
@@ -45,8 +44,6 @@ type session struct {
 	slack       func() time.Duration
 	// inFrame is the reader's, and is set while it is part way through data.
 	inFrame bool
-	// relief is set while the reader is on an errand, and would take its place.
-	relief atomic.Pointer[func()]
 
 	mu sync.Mutex
 	// owedSince is the first write since the peer was last heard, and owingSince
@@ -123,9 +120,6 @@ func (s *session) heard(data bool) {
 
 // check runs on the timer.
 func (s *session) check() {
-	if relief := s.relief.Swap(nil); relief != nil {
-		go (*relief)()
-	}
 	reply, alive := s.review(s.stall + s.slack())
 	if !alive {
 		if tcp, ok := s.raw.(*net.TCPConn); ok {
@@ -177,24 +171,9 @@ var errNonsense = errors.New("bad frame")
 
 // serve passes on the data that arrives, until the connection ends. It says why, and end must follow.
 func (s *session) serve(receive receiver) error {
-	frames, ended := bufio.NewReaderSize(s, readBuffer), make(chan error, 1)
-	var read func()
-	read = func() {
-		if err := s.read(frames, receive, new(read)); err != errRelieved {
-			ended <- err
-		}
-	}
-	go read()
-	return <-ended
-}
-
-var errRelieved = errors.New("another goroutine reads the connection")
-
-// read leaves a relief while it runs an errand. If check finds that, it starts it, and this reader is done.
-func (s *session) read(frames *bufio.Reader, receive receiver, relief *func()) error {
+	frames := bufio.NewReaderSize(s, readBuffer)
 	var spare frame.Spare
 	for {
-		var errand func()
 		body, err := s.next(frames, &spare)
 		switch kind, data := frame.Cut(body); {
 		case errors.Is(err, frame.ErrOversized), errors.Is(err, frame.ErrDamaged):
@@ -203,19 +182,12 @@ func (s *session) read(frames *bufio.Reader, receive receiver, relief *func()) e
 		case s.evicted.Load():
 			return net.ErrClosed
 		case kind == dataFrame:
-			errand, err = receive(s.Peer.Store, data)
+			err = receive(s.Peer.Store, data)
 		case kind != probeFrame && len(body) > 0:
 			err = fmt.Errorf("of unknown kind %d", kind)
 		}
 		if spare.Release(); err != nil {
 			return fmt.Errorf("%w: %w", errNonsense, err)
-		}
-		if errand != nil {
-			s.relief.Store(relief)
-			s.heard(true) // so that a check follows
-			if errand(); !s.relief.CompareAndSwap(relief, nil) {
-				return errRelieved
-			}
 		}
 	}
 }

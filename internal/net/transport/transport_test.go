@@ -245,11 +245,10 @@ func TestBacklogIsBounded(t *testing.T) {
 type fakeStore struct {
 	receive func(*wire.Batch)
 	refused chan uint64
-	errand  func()
 }
 
-func (f fakeStore) Deliver(b *wire.Batch) func() { f.receive(b); return f.errand }
-func (fakeStore) Slack(uint64) time.Duration     { return waitTimeout }
+func (f fakeStore) Receive(b *wire.Batch)    { f.receive(b) }
+func (fakeStore) Slack(uint64) time.Duration { return waitTimeout }
 
 func (f fakeStore) Refused(store uint64) {
 	select {
