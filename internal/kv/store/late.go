@@ -24,10 +24,10 @@ const (
 type lateLine struct {
 	// late is in the order of the times, and moves through lateRoom.
 	late, lateRoom []lateReplica
-	// turns counts those of followers since windowAt, and lastTurns and wasBusy are about the window before.
-	turns, lastTurns int
-	windowAt         time.Duration
-	wasBusy          bool
+	// turns counts those of followers since windowAt, and wasBusy is about the window before.
+	turns    int
+	windowAt time.Duration
+	wasBusy  bool
 	// always is Config.AlwaysLate.
 	always bool
 }
@@ -40,10 +40,7 @@ type lateReplica struct {
 // endWindow begins another if that is due.
 func (a *lateLine) endWindow(now time.Duration) {
 	if now >= a.windowAt+lateBy {
-		if a.lastTurns = a.turns; now >= a.windowAt+2*lateBy {
-			a.lastTurns = 0
-		}
-		a.wasBusy, a.turns, a.windowAt = a.lastTurns >= busyFrom || a.always, 0, now
+		a.wasBusy, a.turns, a.windowAt = a.turns >= busyFrom && now < a.windowAt+2*lateBy || a.always, 0, now
 	}
 }
 

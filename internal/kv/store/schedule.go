@@ -14,8 +14,6 @@ const (
 	gatherAtMost, gatherTimeout = 600 * time.Microsecond, 4 * time.Millisecond
 	// A worker gathers only if it writes to the log this often.
 	gatherFrom = 2 * time.Millisecond
-	// A worker that has had loadedFrom turns of followers in lateBy has a round only once in a beat.
-	beat, loadedFrom = time.Millisecond, 4 * busyFrom
 	// waveLasts is about how long a coordinator takes over a full round.
 	waveLasts = 50 * time.Millisecond
 	// A few large entries in each of many ranges can take far longer than their number suggests, so there is a limit in time too.
@@ -30,8 +28,6 @@ const (
 //
 //   - Gathering. Until its last write is durable a busy worker lets work gather, since most of that
 //     needs the log too, and small rounds cost the most.
-//   - The beat. Under load, all the workers have their rounds at the same few moments, so
-//     that they share syncs and writes to sockets (journal/decisions/scheduling-rounds.md).
 //   - Waves. A coordinator sends no more steps until the last is answered, so gathering them would only put the
 //     other stores' appends off to a later sync (journal/decisions/coordinator-speed.md). Followers apply them between two waves.
 //   - Backlogs. Followers that have much to apply take turns (backlog.go).
@@ -46,9 +42,7 @@ type scheduler struct {
 	// end of the last of them clears.
 	writing     int
 	gatherUntil time.Duration
-	// Nor does anything wake it before nextBeat.
-	nextBeat time.Duration
-	awaited  awaited
+	awaited     awaited
 	// woken is set from when it is until it takes the inbox.
 	woken bool
 
@@ -79,7 +73,7 @@ func (s *scheduler) deposit(fill func(*inbox)) {
 		if s.inbox.since == 0 {
 			s.inbox.since = now
 		}
-		due = now >= max(s.gatherUntil, s.nextBeat)
+		due = now >= s.gatherUntil
 		s.woken = due
 	}
 	if s.mu.Unlock(); due {
@@ -96,15 +90,12 @@ func (s *scheduler) wanted() bool {
 }
 
 // beginRound takes the inbox, and leaves an empty one. unwritten is set if the worker has something for the log already.
-func (s *scheduler) beginRound(now time.Duration, empty inbox, unwritten bool) inbox {
+func (s *scheduler) beginRound(empty inbox, unwritten bool) inbox {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	in := s.inbox
 	s.inbox, s.gatherUntil, s.gathered, s.woken = empty, 0, false, false
 	s.awaitsLog = s.awaitsLog && (s.writing > 0 || unwritten)
-	if s.nextBeat = 0; s.late.lastTurns >= loadedFrom && !s.inWave(now) {
-		s.nextBeat = now.Truncate(beat) + beat
-	}
 	return in
 }
 
@@ -121,9 +112,6 @@ func (s *scheduler) nextRound(next time.Duration) time.Duration {
 		next = s.backlogs.since
 	} else {
 		next = s.late.nextDue(next)
-	}
-	if s.nextBeat != 0 {
-		next = min(next, s.nextBeat)
 	}
 	if s.gathered {
 		next = min(next, s.wroteAt+gatherTimeout)

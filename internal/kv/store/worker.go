@@ -132,7 +132,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 
 // takeInputs returns when the first of them arrived, or 0.
 func (w *worker) takeInputs() time.Duration {
-	in := w.scheduler.beginRound(w.now, w.spare, w.hasLogWork())
+	in := w.scheduler.beginRound(w.spare, w.hasLogWork())
 	w.links.round++
 	w.replays.resume(w.now, w.store.Pressure())
 	for _, lw := range in.durable {
