@@ -88,13 +88,19 @@ func (p *plan) quickerThanLeader(m Member) bool {
 	return m.Wait > 0 && m.Wait+needsRelief < own.Wait
 }
 
+// sheds reports whether the range is among those that s, a voter, is too slow to lead.
+func (p *plan) sheds(s *store) bool {
+	m, _ := p.member(s)
+	return fraction(mix(p.r.ID, s.ID)) < m.Shed
+}
+
 // leaveSlowStore hands the range over, if it is among those that its store sheds. It does not wait
 // for the range to settle: a move or a merge may never end under a slow leader.
 func (p *plan) leaveSlowStore() Step {
-	own, _ := p.member(p.leader)
-	if fraction(mix(p.r.ID, p.leader.ID)) >= own.Shed {
+	if !p.sheds(p.leader) {
 		return Step{}
 	}
+	own, _ := p.member(p.leader)
 	return p.transferAmong("the store is slow", func(s *store) bool {
 		m, _ := p.member(s)
 		if float64(s.Leaders) > standsIn*p.c.meanLeaders+p.c.leaderTolerance() && m.Wait > own.Wait/farQuicker {
@@ -136,7 +142,7 @@ func (p *plan) transferAmong(reason string, eligible func(*store) bool) Step {
 			continue
 		}
 		weight := max(2*p.c.meanLeaders-float64(s.Leaders), 1)
-		if m, _ := p.member(s); m.Shed > 0 {
+		if p.sheds(s) {
 			weight /= 1e9
 		}
 		if p.misaligned(s) || s.Status != Live {

@@ -389,6 +389,24 @@ func TestLaggingStoreRelievesOnlyAFarSlowerLeader(t *testing.T) {
 	}
 }
 
+func TestDrainIsSharedWithAStoreThatShedsOnlyAFewLeaders(t *testing.T) {
+	stores := parseStores("a1 b2 c3")
+	stores[0].Draining = true
+	c, rnd := NewCluster(stores), rand.New(rand.NewPCG(1, 1))
+	for shed, want := range map[float64][2]int{0.125: {350, 500}, 1: {0, 0}} {
+		taken := 0
+		for id := range uint64(1000) {
+			r := parseRange("1 2 3")
+			if r.ID, r.Members[2].Shed = id, shed; Next(c, r, rnd).Store == 3 {
+				taken++
+			}
+		}
+		if taken < want[0] || taken > want[1] {
+			t.Errorf("a store that sheds %v is given %d of 1000 leaders", shed, taken)
+		}
+	}
+}
+
 func TestStoreStandsInForTwoOnlyIfItIsFarQuicker(t *testing.T) {
 	stores := parseStores("a1 b2 c3")
 	stores[0].Leaders, stores[1].Leaders = 120, 180
