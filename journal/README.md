@@ -98,6 +98,9 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [sixty-million](decisions/sixty-million.md) | Why did loading the full ledger fill the disk and the memory? |
 | [catching-up](decisions/catching-up.md) | Why did a returning follower slow its leaders? |
 | [coming-back](decisions/coming-back.md) | Why did a restart under the full load end in a collapse? |
+| [detours](decisions/detours.md) | Why did a restart overload the clients, and what does the p99 wait for now? |
+| [stalls](decisions/stalls.md) | What is done about a node that freezes again and again? |
+| [load-by-cost](decisions/load-by-cost.md) | What counts as a range's load? |
 | [transport](decisions/transport.md) | Frames or gRPC streams, between nodes? |
 | [round-trips](decisions/round-trips.md) | What do packets and wake-ups cost a lightly loaded server, and what waits around a pause or a kill? |
 | [client](decisions/client.md) | How does the Go client batch, route and wait? |

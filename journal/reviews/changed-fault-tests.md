@@ -1801,3 +1801,12 @@ No second reader has seen these yet.
 | The expected failures of `expired-gets-in-at-start` and `wrong-replica-serves` | Deleted. | They demanded that a lone node know the time, and that a wrong replica be silent before any comparison. Both are edges of the fault model. What could be fixed has ordinary tests. |
 | `TestNoRecordAnswersForKeysThatAnotherRangeMayHaveLost` | It takes the lists of keys out of two records in the salvage's files. | It made such records by running at version 2, which no cluster now does. Its steps and demands are the same. |
 | The checkers of payments, in the simulator and in the `salvage-` scenarios | A failure prints the span's support and `until`. | The conditions, the loads and the order of random draws are the same. |
+
+## Leaders of lagging and slow stores
+
+These await a second reader.
+
+| test | change | reason |
+| --- | --- | --- |
+| `TestLaggingStoreRelievesOnlyASlowerLeader` | It is `TestLaggingStoreRelievesOnlyAFarSlowerLeader`. Its leader waits 60 ms and not 10, and it has a fourth case. | A lagging store that was 1 ms quicker was given leaders, which [overloaded it](../decisions/detours.md). |
+| `TestAQueueIsNoSlownessWhenThePeersHaveOneToo` | In the case that must shed, the waits are 12.5 ms against 2.5, and not 5 against 1. | The old case is a small wait beside busy peers, which must now shed nothing. `TestSmallWaitIsSlownessOnlyBesideIdlePeers` has it. |

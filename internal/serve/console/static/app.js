@@ -55,7 +55,7 @@ const ranges = new Table($("#ranges .rows"), [
   { title: "Start", by: (r) => rawKey(r.start), show: (r) => keyText(r.start) },
   { title: "Leader", width: "150px", by: (r) => r.leader, show: (r) => r.leader || pill("none") },
   { title: "Size", width: "78px", number: true, by: (r) => r.bytes, show: (r) => bytes(r.bytes) },
-  { title: "Req/s", width: "64px", number: true, by: (r) => r.load, show: (r) => rate(r.load) },
+  { title: "Load", width: "64px", number: true, by: (r) => r.load, show: (r) => rate(r.load) },
 ], 1, (r) => pick(r.start));
 
 const hotKeys = new Table($("#hot .rows"), [
@@ -165,7 +165,7 @@ async function renderRange(view, index) {
     element("div", "", element("h3", "", "Up to"), element("p", "key", view.ranges[index + 1]?.start ?? "(end)")),
     element("dl", "",
       ...fact("Size", bytes(range.bytes)),
-      ...fact("Load", `${rate(range.load)} req/s`),
+      ...fact("Load", rate(range.load)),
       ...fact("Generation", count(detail.generation))),
     element("div", "", element("h3", "", "Replicas"), ...detail.replicas.map(replica)),
     element("div", "", element("h3", "", "Why it has not merged with its right neighbor"), element("p", "", detail.mergeStatus)));

@@ -14,7 +14,7 @@ const palette = Array.from({ length: 256 }, (_, i) => {
 
 // Each scale is logarithmic from its first tick to its last.
 const scales = {
-  load: { low: 1, high: 1e4, ticks: ["≤ 1", "10", "100", "1k", "10k req/s"] },
+  load: { low: 1, high: 1e4, ticks: ["≤ 1", "10", "100", "1k", "10k"] },
   bytes: { low: 2 ** 10, high: 2 ** 26, ticks: ["≤ 1 KiB", "16 KiB", "256 KiB", "4 MiB", "64 MiB"] },
 };
 
@@ -222,7 +222,7 @@ export class KeyMap {
       element("b", "", `Range ${frame.ids[i]}`), element("span", "faint", ` at ${clock(frame.time)}`),
       element("div", "key", frame.starts[i].label || "(start)"),
       element("div", "key", frame.starts[i + 1]?.label ?? "(end)"),
-      element("div", "", [frame.unavailable[i] ? "unavailable" : `${rate(frame.load[i])} req/s`, bytes(frame.bytes[i]), ...new Set(near.map((m) => m.kind))].join(" · ")));
+      element("div", "", [frame.unavailable[i] ? "unavailable" : `load ${rate(frame.load[i])}`, bytes(frame.bytes[i]), ...new Set(near.map((m) => m.kind))].join(" · ")));
     tip.style.left = `${x > gutter + view.width / 2 ? x - tip.offsetWidth - 14 : x + 14}px`;
     tip.style.top = `${Math.min(y + 14, view.height - tip.offsetHeight)}px`;
   }
