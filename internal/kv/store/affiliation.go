@@ -40,7 +40,7 @@ type Affiliation struct {
 
 // checkAffiliation comes before anything is loaded: a store's descriptors are proof
 // (R7), but only among those that share its cluster and its history.
-func (s *Store) checkAffiliation(identity *wire.Identity, want Affiliation) error {
+func (s *opening) checkAffiliation(identity *wire.Identity, want Affiliation) error {
 	err := affiliated(identity, want)
 	if err == nil {
 		s.env.Directory.Confine(identity.Cluster)

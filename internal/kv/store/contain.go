@@ -51,7 +51,7 @@ func blame(r *replica.Replica, err error) error {
 }
 
 // haltAgain halts or pauses the replicas that earlier runs failed on, before they start.
-func (s *Store) haltAgain(failures []*ReplicaError) {
+func (s *opening) haltAgain(failures []*ReplicaError) {
 	for _, f := range failures {
 		damaged := pebble.IsCorruptionError(f.Err)
 		if damaged {
@@ -95,7 +95,7 @@ func (s *Store) noteDamage(err error) {
 }
 
 // logMended puts off judging the page at the log's end, which a power cut may garble on a sound disk.
-func (s *Store) logMended(damage error, atEnd bool) {
+func (s *opening) logMended(damage error, atEnd bool) {
 	if atEnd {
 		s.mendedEnd = damage
 	} else {

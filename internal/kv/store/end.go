@@ -24,7 +24,7 @@ import (
 // Its hearsay follows, which is otherwise only in memory, and may be the one sign that a range has lost writes.
 var endedKey = []byte("ended")
 
-func (s *Store) readEnded(cfg Config, identity *wire.Identity) error {
+func (s *opening) readEnded(cfg Config, identity *wire.Identity) error {
 	s.hearsayAtEnd, s.endedLog = new(salvage.Survivor), &stoppedLog{disk: cfg.FS.Unwrap(), dir: cfg.Dir, store: identity.Store}
 	if RemainsEnded(cfg.FS, cfg.Dir) { // and it has been mended since
 		s.endedIn = identity.Incarnation

@@ -33,7 +33,7 @@ func readIdentity(engine *mvcc.Engine) (*wire.Identity, error) {
 
 // establishIdentity names a new store, and decides whether an old one goes on in
 // the same incarnation. It also syncs the engine, so all that is loaded is durable.
-func (s *Store) establishIdentity(identity *wire.Identity, syncCounterOf func(uint64) (SyncCounter, error), unproven bool, random *rand.Rand) (err error) {
+func (s *opening) establishIdentity(identity *wire.Identity, syncCounterOf func(uint64) (SyncCounter, error), unproven bool, random *rand.Rand) (err error) {
 	isNew := identity.Store == 0
 	if isNew {
 		if len(s.env.Log.Ranges()) > 0 {
@@ -85,7 +85,7 @@ func (s *Store) testify(sequence uint64) {
 }
 
 // raiseFormat takes one step of the engine's, so a crash leaves either format.
-func (s *Store) raiseFormat(identity *wire.Identity, lineage []uint64) error {
+func (s *opening) raiseFormat(identity *wire.Identity, lineage []uint64) error {
 	if identity.Format != legacy.Format {
 		return nil
 	}

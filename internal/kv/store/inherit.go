@@ -34,7 +34,7 @@ type inheritance struct {
 }
 
 // noteInheritance must come before the log is written to, and the folder must then be synced.
-func (s *Store) noteInheritance(cfg Config) error {
+func (s *opening) noteInheritance(cfg Config) error {
 	path := cfg.FS.PathJoin(cfg.Dir, inheritedFile)
 	_, err := cfg.FS.Stat(path)
 	absent := errors.Is(err, fs.ErrNotExist)
@@ -52,7 +52,7 @@ func (s *Store) noteInheritance(cfg Config) error {
 }
 
 // withholdInherited passes over a range's only voter, which nobody could contradict.
-func (s *Store) withholdInherited(d *seampb.Descriptor) {
+func (s *opening) withholdInherited(d *seampb.Descriptor) {
 	if s.inheritance.end != nil && !slices.Equal(d.Voters(), []uint64{s.env.Store}) {
 		s.env.Inherited.Set(d.Span(), true)
 	}

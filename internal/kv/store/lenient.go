@@ -12,6 +12,8 @@ import (
 // lenientFS has zeros for the sectors that a disk cannot read, and lacks the files that it cannot open. Checksums judge the rest.
 type lenientFS struct{ vfs.FS }
 
+func lenient(disk vfs.FS) vfs.FS { return lenientFS{disk} }
+
 func (l lenientFS) Unwrap() vfs.FS { return l.FS }
 
 // OfTheMedium leaves out the errors that a lack of memory, files or rights would give.

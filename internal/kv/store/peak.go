@@ -15,7 +15,7 @@ const onlyWaiting, peakTags uint64 = 0x8001 << 48, 0xffff << 48
 
 // judgeDisk reports whether the sync counter, which has an incarnation's sequence, shows a disk that holds so many syncs to be old.
 // It must come before testify, which may lower the count.
-func (s *Store) judgeDisk(identity *wire.Identity, held, incarnation, sequence uint64, resumes bool) (old bool) {
+func (s *opening) judgeDisk(identity *wire.Identity, held, incarnation, sequence uint64, resumes bool) (old bool) {
 	// A disk that holds all of the last run goes on from it, and has its note if that was a copy's.
 	// Any other is judged by the peak, since the last run may have been that of a copy older still.
 	follows := incarnation == identity.Incarnation && held >= sequence ||

@@ -22,14 +22,14 @@ func TestCopysSyncsCountOnceItHoldsItsRecord(t *testing.T) {
 		old      bool
 	}{{false, 100, false}, {false, 99, true}, {true, 100, true}} {
 		counter, original := &peakOnly{}, &wire.Identity{Incarnation: 1}
-		if !(&Store{syncCounter: counter}).judgeDisk(original, 90, 1, 100, false) {
+		if !(&opening{Store: &Store{syncCounter: counter}}).judgeDisk(original, 90, 1, 100, false) {
 			t.Fatal("the copy passes for current")
 		}
 		restarted := &Store{syncCounter: counter}
-		if restarted.judgeDisk(&wire.Identity{Incarnation: 2}, 110, 2, 110, true); c.recorded {
+		if (&opening{Store: restarted}).judgeDisk(&wire.Identity{Incarnation: 2}, 110, 2, 110, true); c.recorded {
 			restarted.env.OnRecord()
 		}
-		if old := (&Store{syncCounter: counter}).judgeDisk(original, c.held, 2, 120, false); old != c.old {
+		if old := (&opening{Store: &Store{syncCounter: counter}}).judgeDisk(original, c.held, 2, 120, false); old != c.old {
 			t.Errorf("%+v: the next disk is judged old: %v", c, old)
 		}
 	}

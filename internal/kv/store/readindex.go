@@ -29,7 +29,7 @@ type readAnswer struct {
 var readAnswers = sync.Pool{New: func() any { return new(readAnswer) }}
 
 // answerReadIndex answers a peer's claims to lead. It is the other end of package readindex.
-func (s *Store) answerReadIndex(from raftgroup.Sender, c *wire.ReadIndexRequest) {
+func (s forReads) answerReadIndex(from raftgroup.Sender, c *wire.ReadIndexRequest) {
 	room := readAnswers.Get().(*readAnswer)
 	defer readAnswers.Put(room)
 	*room = readAnswer{wire.Batch{To: from.Store, ToBoot: from.Boot, ReadIndexResponse: &room.answer}, wire.ReadIndexResponse{Round: c.Round}}

@@ -75,7 +75,7 @@ func (s *Store) dispatch(b *wire.Batch) {
 		}
 	}
 	if b.ReadIndexRequest != nil {
-		s.answerReadIndex(senderOf(b), b.ReadIndexRequest)
+		forReads{s}.answerReadIndex(senderOf(b), b.ReadIndexRequest)
 	}
 	if b.ReadIndexResponse != nil {
 		s.confirmer.TakeAnswer(senderOf(b), b.ReadIndexResponse)
@@ -188,7 +188,7 @@ func (w *worker) stepAbsent(from raftgroup.Sender, m *wire.Message) {
 	switch {
 	case err != nil:
 		s.fail(err)
-	case m.Introduction.GetLearner() && s.leaving():
+	case m.Introduction.GetLearner() && w.leaving():
 		// With no learner the store gains no vote, so once no range names it, none will rely on it.
 	case m.To > tombstone.Replica && m.Introduction != nil:
 		r := replica.New(&s.env, w, m.Range, m.To, m.Introduction)
@@ -219,7 +219,7 @@ func (w *worker) answerSurvey(asker, rangeID uint64, q *wire.Survey) {
 	w.Send(asker, raftgroup.AnswerSurvey(&s.env.Env, rangeID, q, local...))
 }
 
-func (s *Store) leaving() bool {
-	self, _ := s.env.Cluster().Store(s.env.Store)
+func (w *worker) leaving() bool {
+	self, _ := w.store.env.Cluster().Store(w.store.env.Store)
 	return self.Leaving
 }

@@ -84,7 +84,7 @@ func (r *Remains) refound() (err error) {
 }
 
 func (r *Remains) readEngine(cfg Config) (err error) {
-	r.engine, err = mvcc.OpenRemains(paritiesOf(cfg.FS, cfg.Dir).forEngine(lenientFS{cfg.FS}, nil), cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
+	r.engine, err = mvcc.OpenRemains(layDisks(cfg.FS, cfg.Dir, lenient, nil).engine, cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
 		CacheBytes: memory.PlanFor(cfg.Settings.NodeMemory).EngineCache, MemTableBytes: cfg.memTableBytes(),
 	})
 	if err != nil {

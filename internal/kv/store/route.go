@@ -133,7 +133,7 @@ func (s *routing) conclude(reading replica.Reading) {
 	}
 }
 
-func (s *Store) refuseLargeRead(c admission.Call) {
+func (s *routing) refuseLargeRead(c admission.Call) {
 	s.env.Counters.Refused.Add(1)
 	c.Refuse(seampb.Error_OVERLOADED, nil, "the node has too many large reads awaiting confirmation")
 }

@@ -29,7 +29,7 @@ func (l *stoppedLog) read() (_ []*raftlog.Stretch, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byStore == nil {
-		l.byStore, err = raftlog.ReadStretches(lenientFS{l.disk}, l.disk.PathJoin(l.dir, LogFolder))
+		l.byStore, err = raftlog.ReadStretches(lenient(l.disk), l.disk.PathJoin(l.dir, LogFolder))
 	}
 	return l.byStore[l.store], err
 }

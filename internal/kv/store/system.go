@@ -43,7 +43,7 @@ func savedSystem(engine *mvcc.Engine) (records system.Records, _ error) {
 }
 
 // loadSystem puts the saved records in force.
-func (s *Store) loadSystem() error {
+func (s *opening) loadSystem() error {
 	records, err := savedSystem(s.env.Engine)
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func (s *Store) stamp() raftlog.Stamp {
 
 // checkHalves finishes the proof. The engine has checked both notes as it opened, before it could store a
 // lower one. A store that was refused is opened again at each start, and must be refused again.
-func (s *Store) checkHalves(id uint64) error {
+func (s *opening) checkHalves(id uint64) error {
 	if owner := s.env.Log.RecoveredStamp().Store; owner != 0 && owner != id {
 		return fmt.Errorf("%w: its log is store %d's, and its state is store %d's", ErrCorrupt, owner, id)
 	}
@@ -58,19 +58,23 @@ func checkLogEnd(sequence, synced uint64) error {
 // It writes nothing. If a read fails, it returns that ReadError.
 func Prove(disk vfs.FS, dir string, counted func(store uint64) (syncs uint64)) error {
 	var unread atomic.Pointer[error]
-	err := prove(watchedFS{FS: disk, fail: func(err error) { unread.CompareAndSwap(nil, &err) }}, dir, paritiesOf(disk, dir), counted)
+	watch := func(disk vfs.FS) vfs.FS {
+		return watchedFS{FS: disk, fail: func(err error) { unread.CompareAndSwap(nil, &err) }}
+	}
+	err := prove(layDisks(disk, dir, watch, nil), dir, counted)
 	if first := unread.Load(); first != nil { // err is then only its consequence
 		return *first
 	}
 	return err
 }
 
-func prove(disk vfs.FS, dir string, parity parities, counted func(uint64) uint64) error {
-	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, LogFolder), disk.PathJoin(dir, markFile), parity.log)
+func prove(d disks, dir string, counted func(uint64) uint64) error {
+	disk := d.guarded
+	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, LogFolder), disk.PathJoin(dir, markFile), d.logParity)
 	if err != nil {
 		return classify(err)
 	}
-	synced, err := mvcc.Prove(parity.forEngine(disk, nil), disk.PathJoin(dir, StateFolder), stamp.Step)
+	synced, err := mvcc.Prove(d.engine, disk.PathJoin(dir, StateFolder), stamp.Step)
 	if err != nil {
 		return classify(err)
 	}
