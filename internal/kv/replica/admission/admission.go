@@ -2,7 +2,16 @@
 // it through the gate, or proposes it to Raft and answers it with what applying its entry has returned.
 //
 // It reads the gate and the machine, and changes neither. Nothing in it is replicated.
-// Begin with requests.go, and then read.go and write.go.
+//
+// Begin with [Queue.Handle] in requests.go, and then read.go and write.go. A call is in exactly one place: parked,
+// waiting for the round's entry, proposed, or answered. Whatever parks a call also bounds its wait, and a write
+// is refused only while it is known not to be in the log. Otherwise its outcome is unknown (R3).
+//
+// A leader has three policies, which go with its term. No answer depends on any of them, so each may be wrong or lost:
+//
+//   - scanFences keeps writers out while a scan finds its timestamp, and keeps scans from starving them (R23).
+//   - rivals gives a busy key to the session that has waited longest (R33).
+//   - sweeper has the sessions of silent coordinators ended (R33).
 //
 // A Queue belongs to its replica's worker, but for its Reader.
 package admission

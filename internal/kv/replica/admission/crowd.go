@@ -32,14 +32,14 @@ type crowd struct {
 	toSeal time.Duration
 }
 
-func (q *Queue) period() time.Duration {
-	wanted := max(commitsPerPeriod*time.Duration(q.commits), fencesPerPeriod*q.leading.fences.crowd.toSeal)
+func (f *scanFences) period() time.Duration {
+	wanted := max(commitsPerPeriod*time.Duration(*f.commits), fencesPerPeriod*f.crowd.toSeal)
 	return min(max(time.Duration(1)<<bits.Len64(uint64(wanted))/2, shortestPeriod), longestPeriod)
 }
 
 // noteFence counts one that comes while another scan's holds, or while the writers rest. So scans that follow each other make no crowd.
-func (q *Queue) noteFence(fix *seampb.Fix) {
-	f, now, period := &q.leading.fences, q.host.Now(), q.period()
+func (f *scanFences) noteFence(fix *seampb.Fix) {
+	now, period := f.host.Now(), f.period()
 	if f.index(fix.Fence) >= 0 || fix.Began == f.crowd.began {
 		return
 	}
@@ -49,57 +49,59 @@ func (q *Queue) noteFence(fix *seampb.Fix) {
 }
 
 // noteSeal times a fence. One that has run out counts as half a period, so periods grow if most do.
-func (q *Queue) noteSeal(fix *seampb.Fix) {
+func (f *scanFences) noteSeal(fix *seampb.Fix) {
 	const smoothing = 8
-	f, took := &q.leading.fences, q.period()/2
+	took := f.period() / 2
 	if fix.Fence == 0 {
 		return
 	} else if i := f.index(fix.Fence); i >= 0 {
-		took = min(q.host.Now()-f.list[i].first, q.period())
+		took = min(f.host.Now()-f.list[i].first, f.period())
 	}
 	f.crowd.toSeal += (took - f.crowd.toSeal) / smoothing
 }
 
 // takesTurns reports whether a step meets a crowd, and is to go by the periods.
-func (q *Queue) takesTurns(c Call) bool {
+func (f *scanFences) takesTurns(c Call) bool {
 	read := c.Request.Read
-	return read.Fix.TakesTurns && !read.Describe && !q.isStarved(c) && q.leading.fences.slowHold == 0 &&
-		q.leading.fences.crowd.ends > q.host.Now()+crowdedExcess*q.period()
+	return read.Fix.TakesTurns && !read.Describe && !f.isStarved(c) && f.slowHold == 0 &&
+		f.crowd.ends > f.host.Now()+crowdedExcess*f.period()
 }
 
 // untilEighth is how long it is until so many eighths of the present period have passed.
-func (q *Queue) untilEighth(eighths time.Duration) time.Duration {
-	period := q.period()
-	return period/8*eighths - time.Duration(q.env.Peers.Now())%period
+func (f *scanFences) untilEighth(eighths time.Duration) time.Duration {
+	period := f.period()
+	return period/8*eighths - time.Duration(f.env.Peers.Now())%period
 }
 
 // awaitsTurn reports whether a look at a crowded range must wait. Beside an old lock its attempt would fail, after keeping
 // the writers of all its ranges waiting. But some lock may always be old until a fence comes, so that wait is bounded.
-func (q *Queue) awaitsTurn(c Call) bool {
-	lock := q.machine.Data.Locks.Earliest(extentOf(c.Request.Read))
-	waits := q.untilEighth(lookEighths) <= 0 || lock != nil && q.isOld(lock) && q.host.Now() < c.since+parkTimeout/3
+func (f *scanFences) awaitsTurn(c Call) bool {
+	lock := f.machine.Data.Locks.Earliest(extentOf(c.Request.Read))
+	waits := f.untilEighth(lookEighths) <= 0 || lock != nil && f.isOld(lock) && f.host.Now() < c.since+parkTimeout/3
 	if waits {
-		q.clock.WakeIn(q.untilEighth(8))
+		f.clock.WakeIn(f.untilEighth(8))
 	}
 	return waits
 }
 
 // holdInCrowd is the most that a fence gets there.
-func (q *Queue) holdInCrowd(c Call) time.Duration {
-	return q.host.Now() - c.since + q.untilEighth(fenceEighths)
+func (f *scanFences) holdInCrowd(c Call) time.Duration {
+	return f.host.Now() - c.since + f.untilEighth(fenceEighths)
 }
 
 // isOld reports whether a lock has outlasted a batch. Its coordinator has then died, or waits for something else.
-func (q *Queue) isOld(lock *locks.Record) bool { return q.clock.Due(lock.At + q.commits.hold(grace)) }
+func (f *scanFences) isOld(lock *locks.Record) bool {
+	return f.clock.Due(lock.At + f.commits.hold(grace))
+}
 
 // locksMaySpoil reports whether a fence is to wait for locks. In a crowd it does not for old ones on other keys, which are unlikely to end just then.
-func (q *Queue) locksMaySpoil(c Call) bool {
-	table := q.machine.Data.Locks
-	if !q.takesTurns(c) {
+func (f *scanFences) locksMaySpoil(c Call) bool {
+	table := f.machine.Data.Locks
+	if !f.takesTurns(c) {
 		return table.Locked()
 	}
 	for lock := range table.Each(locks.Held) {
-		if !q.isOld(lock) {
+		if !f.isOld(lock) {
 			return true
 		}
 	}

@@ -24,8 +24,6 @@ const (
 	// grace is how long a scan waits before it claims its keys. Most locks are gone by then.
 	grace     = 10 * time.Millisecond
 	maxClaims = 32
-	maxRivals = 128
-	placeKept = 250 * time.Millisecond
 	// maxListed is the most locks in one response.
 	maxListed = 1024
 	// A listing is made on the worker. After one of more than cheapListing bytes, the next
@@ -155,55 +153,11 @@ func (q *Queue) claimed() (list []byte) {
 		if !e.IsSpan() {
 			continue
 		}
-		if lock := q.machine.Data.Locks.Earliest(e); lock == nil || q.host.Now() < lock.At+q.patience() {
+		if lock := q.machine.Data.Locks.Earliest(e); lock == nil || q.host.Now() < lock.At+q.leading.sweeper.patience() {
 			list, claims = steps.AppendLock(list, steps.Lock{Extent: e}), claims+1
 		}
 	}
 	return list
-}
-
-// A rival is a session that has found an extent busy. Once it asks again, and until it has had its turn, or has stopped asking, none that came later gets that.
-type rival struct {
-	steps.Extent
-	nonce uint64
-	until time.Duration
-	// waits is set once it has asked again. It may only have been waiting for another key.
-	waits bool
-}
-
-func (q *Queue) rivals() []rival {
-	l := q.leading
-	for i, r := range l.rivals {
-		if r.waits && r.until <= q.host.Now() && len(l.rivals) < maxRivals { // it may only be late, so it holds nobody back but keeps its place
-			l.rivals[i].waits, l.rivals[i].until = false, r.until+placeKept
-		}
-	}
-	l.rivals = slices.DeleteFunc(l.rivals, func(r rival) bool { return r.until <= q.host.Now() })
-	return l.rivals
-}
-
-// noteRivals takes the answer to a step's locks.
-func (q *Queue) noteRivals(step *seampb.SessionStep, reply *seampb.StepReply) {
-	l, rest := q.leading, step.Locks
-	if l == nil {
-		return
-	}
-	for g := range steps.Grants(reply.Grants) {
-		var asked steps.Lock
-		asked, rest = steps.FirstLock(rest)
-		if g.Status != steps.Busy && len(l.rivals) == 0 {
-			continue
-		}
-		until := q.host.Now() + 2*q.commits.hold(grace)
-		switch i := slices.IndexFunc(l.rivals, func(r rival) bool { return r.nonce == step.Session.Nonce && r.Meets(asked.Extent) }); {
-		case i >= 0 && g.Status == steps.Busy: // it keeps its place
-			l.rivals[i].until, l.rivals[i].waits = until, true
-		case i >= 0:
-			l.rivals = slices.Delete(l.rivals, i, i+1)
-		case g.Status == steps.Busy && len(l.rivals) < maxRivals:
-			l.rivals = append(l.rivals, rival{steps.Extent{Key: slices.Clone(asked.Key), End: slices.Clone(asked.End)}, step.Session.Nonce, until, false})
-		}
-	}
 }
 
 func (q *Queue) listLocks(c Call, op *seampb.RangeOp) {

@@ -52,7 +52,7 @@ func (q *Queue) handleRangeOp(c Call) {
 			q.refuse(c, seampb.Error_REFUSED, "the store has no voting replica")
 		case m.Replica == q.raft.ID():
 			q.describe(c)
-		case q.leading.fences.anyStarved(q.host.Now()), q.leading.fences.any(q.host.Now()) && !q.clock.Due(c.since+parkTimeout/2): // the fences would stay behind
+		case q.leading.scans.anyStarved(q.host.Now()), q.leading.scans.any(q.host.Now()) && !q.clock.Due(c.since+parkTimeout/2): // the fences would stay behind
 			q.park(c, "a scan has fenced it")
 		default:
 			q.leading.TransferTo(op.Store)

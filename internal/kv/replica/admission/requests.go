@@ -80,8 +80,12 @@ func (q *Queue) Prefetch() {
 
 // Elected begins a term in which the replica leads, and a controller decides for it.
 func (q *Queue) Elected(c *controller.Controller) {
-	q.leading = &leadership{Controller: c}
-	q.leading.fences.savedFrom = q.host.Now()
+	r := surroundings{q.env, q.host, q.clock, q.raft, q.machine, &q.commits}
+	q.leading = &leadership{
+		Controller: c,
+		scans:      scanFences{surroundings: r, fences: fences{savedFrom: q.host.Now()}},
+		sweeper:    sweeper{surroundings: r, shared: q.shared},
+	}
 }
 
 // Handle takes a write, a range operation, or a read that Read told to wait.
@@ -89,32 +93,58 @@ func (q *Queue) Handle(c Call) {
 	if c.since == 0 {
 		c.since = q.host.Now()
 	}
-	request, v := c.Request, q.gate.View()
+	switch request := c.Request; {
+	case q.turnsAway(&c):
+	case request.Read != nil && request.Read.Mode != seampb.Read_CURRENT:
+		q.handleFollowerRead(c)
+	case q.awaitsLeader(c):
+	case request.Read.GetFix() != nil:
+		q.handleFix(c)
+	case request.Read != nil:
+		q.handleCurrentRead(c)
+	case request.Write != nil:
+		q.handleWrite(c)
+	default:
+		q.handleRangeOp(c)
+	}
+}
+
+// turnsAway reports whether a call is not for this replica as it stands, and has then refused it or passed it on.
+func (q *Queue) turnsAway(call *Call) bool {
+	request, v := call.Request, q.gate.View()
 	followerRead := request.Read != nil && request.Read.Mode != seampb.Read_CURRENT
 	closed := q.machine.State.WhyClosed(request)
-	if closed != "" && request.Write.Kind() == seampb.LoadWrite && !c.phaseTried {
+	if closed != "" && request.Write.Kind() == seampb.LoadWrite && !call.phaseTried {
 		// A deposed leader may have missed the start of the restore, and a refusal is final. The log applies no load in another phase.
-		closed, c.phaseTried = "", true
+		closed, call.phaseTried = "", true
 	}
 	switch {
 	case q.gate.State() >= lifecycle.Destroyed, q.gate.State().HasData() && !q.machine.Span().Contains(request.Key()):
-		q.host.Resubmit(c)
+		q.host.Resubmit(*call)
 	case q.raft.Halted() != "":
-		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica has stopped at "+q.raft.Halted())
+		q.refuse(*call, seampb.Error_UNAVAILABLE, "this replica has stopped at "+q.raft.Halted())
 	case q.raft.Paused() && followerRead:
-		q.refuse(c, seampb.Error_UNAVAILABLE, seampb.WhyPaused)
+		q.refuse(*call, seampb.Error_UNAVAILABLE, seampb.WhyPaused)
 	case v.Unrecorded && (followerRead || len(q.raft.Tally().Wait().Stores) > 0):
-		q.refuse(c, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.Tally().WhyWaiting(), "this replica restarted, and is waiting for its peers"))
+		q.refuse(*call, seampb.Error_UNAVAILABLE, cmp.Or(q.raft.Tally().WhyWaiting(), "this replica restarted, and is waiting for its peers"))
 	case q.disputes(request):
-		q.refuse(c, seampb.Error_UNAVAILABLE, whyDisputed)
+		q.refuse(*call, seampb.Error_UNAVAILABLE, whyDisputed)
 	case (followerRead || q.raft.Leads()) && q.withholds(v, request):
-		q.refuse(c, seampb.Error_UNAVAILABLE, "this replica is from an earlier release, and has yet to match a peer's")
+		q.refuse(*call, seampb.Error_UNAVAILABLE, "this replica is from an earlier release, and has yet to match a peer's")
 	case followerRead && closed != "" && !q.raft.Serving(): // it may only be behind
-		q.refuse(c, seampb.Error_UNAVAILABLE, closed)
+		q.refuse(*call, seampb.Error_UNAVAILABLE, closed)
 	case closed != "" && q.raft.Serving() && (followerRead || q.raft.Replicator().HasQuorum()):
-		q.refuse(c, seampb.Error_CLOSED, closed)
-	case followerRead:
-		q.handleFollowerRead(c)
+		q.refuse(*call, seampb.Error_CLOSED, closed)
+	default:
+		return false
+	}
+	return true
+}
+
+// awaitsLeader reports whether this replica cannot act as the leader now, and has then parked or redirected the call.
+// A leader that has no quorum can still describe itself.
+func (q *Queue) awaitsLeader(c Call) bool {
+	switch request := c.Request; {
 	case !q.gate.State().HasData() || !q.raft.Running():
 		q.park(c, "this replica is being installed")
 	case !q.raft.Leads():
@@ -127,15 +157,10 @@ func (q *Queue) Handle(c Call) {
 		q.park(c, "this replica's data is wrong, and another is to lead")
 	case q.gate.State() == lifecycle.Frozen:
 		q.park(c, "it is being merged")
-	case request.Read.GetFix() != nil:
-		q.handleFix(c)
-	case request.Read != nil:
-		q.handleCurrentRead(c)
-	case request.Write != nil:
-		q.handleWrite(c)
 	default:
-		q.handleRangeOp(c)
+		return false
 	}
+	return true
 }
 
 func (q *Queue) redirect(c Call) {
@@ -293,14 +318,24 @@ const whyDisputed = "its replicas hold different data, and nothing shows which i
 // leadership is what a replica has only while it leads, for one term.
 type leadership struct {
 	*controller.Controller
-	fences  fences
+	scans   scanFences
 	sweeper sweeper
-	rivals  []rival
+	rivals  rivals
 	large   map[string]largeWrite
 	// The newest entry of writes is at newestIndex, and would raise the closed
 	// timestamp to newestProposed.
 	newestIndex    uint64
 	newestProposed int64
+}
+
+// surroundings is what a leader's policies go by. They decide, and leave it to the queue to hold and answer calls.
+type surroundings struct {
+	env     *storeenv.Env
+	host    Host
+	clock   *storeenv.Alarm
+	raft    Group
+	machine *apply.Machine
+	commits *commitTime
 }
 
 // doubted reports whether the replica's data is wrong, or may be.

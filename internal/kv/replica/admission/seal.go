@@ -33,80 +33,37 @@ func (q *Queue) handleFix(c Call) {
 	}
 }
 
-// isStarved reports whether a step is that of a scan which has waited long. Unless its caller could stop the writers anyway, that is rationed.
-func (q *Queue) isStarved(c Call) bool {
-	began, rationed := c.Request.Read.Fix.Began, !c.unlimited() && !q.leading.fences.canAffordFavor(q.host.Now())
-	return !rationed && began != 0 && time.Duration(q.env.Peers.Now()-began) >= starvedAfter
-}
-
-// fenceAllowedAt is when a step's scan may next have a fence.
-func (q *Queue) fenceAllowedAt(c Call) time.Duration {
-	at := q.leading.fences.allowedAt(c.unlimited())
-	if q.isStarved(c) {
-		at -= unlimitedOwed
-	}
-	return at
-}
-
 // handleLook needs no majority to confirm it: if it is out of date, the seal fails.
 func (q *Queue) handleLook(c Call) {
-	f := &q.leading.fences
 	if oldest := q.earliestFor(c.Request.Read, c.arrival(q.env.Peers.Now())); q.machine.Data.Closed < oldest {
 		q.AdvanceTo(oldest)
 		q.park(c, "the leader is behind in applying its log")
-	} else if q.takesTurns(c) && q.awaitsTurn(c) {
+	} else if f := &q.leading.scans; f.takesTurns(c) && f.awaitsTurn(c) {
 		q.parkBlameless(c, "its scans and writers take turns")
-	} else if f.blocking() && !q.takesTurns(c) { // or overlapping scans would keep the writers waiting in turn
-		q.park(c, "another scan has fenced it")
-	} else if !q.clock.Due(q.fenceAllowedAt(c)) {
-		q.park(c, "its writers have waited long for other fences")
-	} else if !c.unlimited() && time.Duration(c.Request.Read.Fix.Hold) > q.commits.hold(longWait) && !q.clock.Due(f.briefUntil) {
-		// Its attempt would fail here, and make the fences of its other ranges brief for the next.
-		q.park(c, "its fences are brief for now")
+	} else if why := f.whyNoLook(c); why != "" {
+		q.park(c, why)
 	} else {
-		rest := f.rest(q.host.Now())
-		if q.takesTurns(c) { // the rest of each period is the writers' anyway
-			rest = max(f.paidUntil-q.host.Now(), 0).Truncate(q.period())
-		}
-		if q.isStarved(c) {
-			rest = min(rest, maxRest)
-		}
-		c.Respond(q.bounded(c, &seampb.Response{Written: q.machine.Written(c.Request.Read), Rest: int64(rest)}))
+		c.Respond(q.bounded(c, &seampb.Response{Written: q.machine.Written(c.Request.Read), Rest: int64(f.restFor(c))}))
 	}
 }
 
 func (q *Queue) handleFence(c Call) {
-	fix := c.Request.Read.Fix
-	if q.host.Now() < q.fenceAllowedAt(c) {
-		// It goes without. If it waited, so would the writers behind its scan's other fences, whose ranges would be barred in turn.
-		c.Respond(q.bounded(c, &seampb.Response{}))
-		return
-	}
-	f := &q.leading.fences
-	f.allowFor(q.raft.Tally().MajoritySync(), q.pace)
-	// A scan that gives up leaves its fence behind, so it gets no more of a slow disk's time than it has already waited.
-	age := time.Duration(q.env.Peers.Now() - fix.Began)
-	hold := max(min(q.commits.hold(time.Duration(fix.Hold)), maxHold), min(age, f.slowHold))
-	if q.noteFence(fix); q.takesTurns(c) {
-		hold = min(hold, q.holdInCrowd(c))
-	}
-	first := f.put(fix.Fence, c.unlimited(), c.since, hold, q.host.Now())
-	patientUntil := max(c.since+min(hold, maxHold)/2, first+min(hold, f.slowHold)/2)
-	if q.isStarved(c) {
-		f.favor(fix.Fence, c.since)
-		patientUntil = max(patientUntil, first+starvedHold*3/4)
-	}
+	f := &q.leading.scans
+	patientUntil, granted := f.grant(c, q.pace)
 	changing := q.raft.HasLoggedChanges() || q.machine.State.Merge != nil || q.leading.Transferring()
 	writes := func(p *Proposal) bool { return slices.ContainsFunc(p.writes.Writes, disturbs) }
 	switch {
+	case !granted:
+		// It goes without. If it waited, so would the writers behind its scan's other fences, whose ranges would be barred in turn.
+		c.Respond(q.bounded(c, &seampb.Response{}))
 	case slices.ContainsFunc(q.proposed, writes):
 		q.park(c, "its writes are slow to commit")
-	case q.locksMaySpoil(c) && !q.clock.Due(patientUntil): // their batches finish, or are given up
+	case f.locksMaySpoil(c) && !q.clock.Due(patientUntil): // their batches finish, or are given up
 		q.park(c, "transactions have locked its keys")
 	case changing && !q.clock.Due(patientUntil): // the fence may not outlive the change
 		q.park(c, "it is changing")
 	default:
-		q.hurry(q.machine.Data.Locks.Earliest(extentOf(c.Request.Read)))
+		q.leading.sweeper.hurry(q.machine.Data.Locks.Earliest(extentOf(c.Request.Read)))
 		c.Respond(q.bounded(c, &seampb.Response{}))
 	}
 }
@@ -115,8 +72,8 @@ func (q *Queue) handleFence(c Call) {
 // none is waiting it may put off its entry, so that a wide scan's thousands of entries
 // do not delay the lifting of its other fences.
 func (q *Queue) handleSeal(c Call) {
-	read, f := c.Request.Read, &q.leading.fences
-	q.noteSeal(read.Fix)
+	read, f := c.Request.Read, &q.leading.scans
+	f.noteSeal(read.Fix)
 	f.lift(read.Fix.Fence)
 	q.settleFences()
 	if len(q.writes) == 0 && !c.sealDue && !q.clock.Due(c.since+min(time.Duration(read.Fix.Hold), parkTimeout/2)) {
@@ -156,7 +113,7 @@ func (q *Queue) sealApplied(p *Proposal) {
 // FlushSeals logs the seals that were put off. Neither a write nor a change may overtake them: after
 // a split or a merge, a write to another range's keys would spoil them.
 func (q *Queue) FlushSeals() {
-	f := &q.leading.fences
+	f := &q.leading.scans
 	if !f.sealParked {
 		return
 	}
@@ -177,7 +134,7 @@ func (q *Queue) FlushSeals() {
 
 // fencedOff reports whether the leader's writes must wait, and sets the timer for them.
 func (q *Queue) fencedOff() bool {
-	f := &q.leading.fences
+	f := &q.leading.scans
 	q.FlushSeals()
 	f.onlyLocks = (f.onlyLocks || !f.blocking()) && !slices.ContainsFunc(q.writes, func(c Call) bool { return c.Request.Write.Step == nil })
 	until := f.holdUntil(q.host.Now(), q.commits)
@@ -189,7 +146,7 @@ func (q *Queue) fencedOff() bool {
 
 // settleFences ends the wait of the Locks that fences have refused, if those have lifted. No call is left to do that.
 func (q *Queue) settleFences() {
-	if f := &q.leading.fences; f.blocking() && !q.anyFenceable() {
+	if f := &q.leading.scans; f.blocking() && !q.anyFenceable() {
 		if until := f.holdUntil(q.host.Now(), q.commits); until != 0 {
 			q.clock.WakeAt(until)
 		}
@@ -203,4 +160,4 @@ func (q *Queue) bounded(c Call, response *seampb.Response) *seampb.Response {
 }
 
 // Fenced reports whether a scan is holding a leader's range still.
-func (q *Queue) Fenced() bool { return q.leading.fences.any(q.host.Now()) }
+func (q *Queue) Fenced() bool { return q.leading.scans.any(q.host.Now()) }

@@ -60,14 +60,14 @@ func (q *Queue) predatesStore(request *seampb.Request) bool {
 type refusals struct {
 	fenced []byte
 	flags  steps.Flags
-	rivals []rival
+	rivals rivals
 }
 
 func (q *Queue) refusals(fenced bool) refusals {
 	r := refusals{fenced: fenceAll}
 	if !fenced {
-		r.fenced, r.rivals = q.claimed(), q.rivals()
-	} else if q.leading.fences.anyStarved(q.host.Now()) {
+		r.fenced, r.rivals = q.claimed(), q.leading.rivals.expire(q.host.Now())
+	} else if q.leading.scans.anyStarved(q.host.Now()) {
 		r.fenced = barAll
 	}
 	if q.env.Space() != storeenv.Ample || q.raft.Replicator().Full() || q.env.Engine.Overloaded() || q.locksAreFull() {
@@ -126,8 +126,8 @@ func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
 	if w.Step.Kind == seampb.SessionStep_COMMIT && response.Step.Status == seampb.StepReply_DONE {
 		q.env.Counters.Transactions.Add(uint64(w.Step.Transactions))
 	}
-	if len(w.Step.Locks) > 0 {
-		q.noteRivals(w.Step, response.Step)
+	if len(w.Step.Locks) > 0 && q.leading != nil {
+		q.leading.rivals.note(w.Step, response.Step, q.host.Now()+2*q.commits.hold(grace))
 	}
 	if len(w.Step.Parts) > 0 && q.raft.Replicator().Ration() != 0 {
 		response.Step.Pause = int64(max(q.rate.nextRation()-q.host.Now(), 0))

@@ -38,7 +38,9 @@ type Recoverer interface {
 
 // sweeper is not replicated, and goes with the leadership.
 type sweeper struct {
-	asked map[*locks.Record]recovery
+	surroundings
+	shared *Shared
+	asked  map[*locks.Record]recovery
 	// late is set while some lock is still there though its recovery has had its time.
 	late bool
 	// behind is set while some recovery waits for room in the window.
@@ -56,47 +58,55 @@ type recovery struct {
 	times int
 }
 
-// patience is never less than an entry takes in this range, since a coordinator waits for others like it.
-func (q *Queue) patience() time.Duration { return max(usualPatience, q.leading.sweeper.entryTakes) }
-
 // WatchLocks makes sure that SweepLocks will run in time.
 func (q *Queue) WatchLocks() {
-	switch {
-	case !q.raft.Serving():
-	case q.machine.Data.Locks.Locked():
-		q.clock.WakeIn(usualPatience)
-	case q.machine.Data.Locks != nil:
-		q.clock.WakeIn(idlePatience)
+	if q.machine.Data.Locks != nil && q.raft.Serving() {
+		q.leading.sweeper.watch()
 	}
 }
 
 // SweepLocks sets about the recoveries that are due.
 func (q *Queue) SweepLocks() {
-	if !q.raft.Serving() {
-		return
+	if q.raft.Serving() {
+		q.settleFences()
+		q.countRecovering(q.leading.sweeper.sweep(q.recovering))
 	}
-	q.settleFences()
-	s, table, now := &q.leading.sweeper, q.machine.Data.Locks, q.host.Now()
+}
+
+// patience is never less than an entry takes in this range, since a coordinator waits for others like it.
+func (s *sweeper) patience() time.Duration { return max(usualPatience, s.entryTakes) }
+
+// watch makes sure that the next sweep will come in time.
+func (s *sweeper) watch() {
+	switch {
+	case s.machine.Data.Locks.Locked():
+		s.clock.WakeIn(usualPatience)
+	case s.machine.Data.Locks != nil:
+		s.clock.WakeIn(idlePatience)
+	}
+}
+
+// sweep sets about the recoveries that are due. It is given the range's part of the store's window, and returns its new part.
+func (s *sweeper) sweep(had int64) (recovering int64) {
+	table, now := s.machine.Data.Locks, s.host.Now()
 	before := s.asked
-	var recovering int64
-	defer func() { q.countRecovering(recovering) }()
 	s.stranded = 0
-	if s.asked, s.late, s.behind = nil, false, false; table == nil || q.doubted() {
-		return
+	if s.asked, s.late, s.behind = nil, false, false; table == nil || s.machine.State.Doubts(s.raft.ID()) {
+		return 0
 	}
 	if slices.ContainsFunc(table.Records(), func(r *locks.Record) bool { return now >= r.At+usualPatience }) {
-		s.entryTakes = syncsPerEntry * q.raft.Tally().MajoritySync() // few get so old, and asking takes a lock that all ranges share
+		s.entryTakes = syncsPerEntry * s.raft.Tally().MajoritySync() // few get so old, and asking takes a lock that all ranges share
 	}
 	if s.entryTakes > usualPatience {
-		q.WatchLocks() // the disks may soon be quicker, or be so already
+		s.watch() // the disks may soon be quicker, or be so already
 	}
 	// due reports whether to ask about a record now, and how often that has been done.
 	due := func(r *locks.Record, first, again time.Duration) (bool, int) {
 		last := before[r]
-		ok := q.clock.Due(r.At+first) && (last.times == 0 || q.clock.Due(last.at+again))
+		ok := s.clock.Due(r.At+first) && (last.times == 0 || s.clock.Due(last.at+again))
 		if ok {
 			last = recovery{now, last.times + 1}
-			q.clock.WakeIn(again)
+			s.clock.WakeIn(again)
 		}
 		if last.times > 0 {
 			if s.asked == nil {
@@ -106,13 +116,13 @@ func (q *Queue) SweepLocks() {
 		}
 		return ok, last.times
 	}
-	room := recoveryWindow - q.shared.recovering.Load() + q.recovering
+	room := recoveryWindow - s.shared.recovering.Load() + had
 	for r := range table.Each(locks.Held) { // the oldest come first
 		if recovering > 0 && recovering >= room && before[r].times == 0 {
-			s.behind = s.behind || q.clock.Due(r.At+q.patience())
+			s.behind = s.behind || s.clock.Due(r.At+s.patience())
 			continue
 		}
-		ok, times := due(r, q.patience(), q.patience()+askAgain)
+		ok, times := due(r, s.patience(), s.patience()+askAgain)
 		if times > 0 && times <= windowAsks {
 			recovering += recoveryBytes(r)
 		} else if times > 0 {
@@ -121,36 +131,37 @@ func (q *Queue) SweepLocks() {
 		if s.late = s.late || times > 1; !ok {
 			continue
 		}
-		reminder, patience := &seampb.Reminder{Session: r.Session.Message(), Parts: r.Bare()}, q.patience()
+		reminder, patience := &seampb.Reminder{Session: r.Session.Message(), Parts: r.Bare()}, s.patience()
 		if times > maxReminders {
 			reminder.Overdue, patience = true, overduePatience
 		}
-		q.env.Counters.Recoveries.Add(1)
-		q.shared.Recoverer.End(reminder, patience)
+		s.env.Counters.Recoveries.Add(1)
+		s.shared.Recoverer.End(reminder, patience)
 	}
 	if s.behind {
-		q.clock.WakeIn(grace)
+		s.clock.WakeIn(grace)
 	}
 	for _, h := range homesIn(table) {
 		switch ok, _ := due(h.latest, idlePatience, idlePatience); {
 		case !ok:
 		case h.open:
-			q.shared.Recoverer.End(&seampb.Reminder{Session: h.latest.Session.Message()}, idlePatience)
+			s.shared.Recoverer.End(&seampb.Reminder{Session: h.latest.Session.Message()}, idlePatience)
 		default:
-			q.env.Counters.Recoveries.Add(1)
-			q.shared.Recoverer.Finish(h.latest.Session.Message(), h.unlocks())
+			s.env.Counters.Recoveries.Add(1)
+			s.shared.Recoverer.Finish(h.latest.Session.Message(), h.unlocks())
 		}
 	}
+	return recovering
 }
 
 // hurry reminds the coordinator of a lock that a scan has waited for in vain, before the sweep would.
-func (q *Queue) hurry(lock *locks.Record) {
-	s, now := &q.leading.sweeper, q.host.Now()
-	if lock == nil || q.doubted() || now >= lock.At+q.patience() || now < max(lock.At, s.hurriedAt)+q.commits.hold(grace) {
+func (s *sweeper) hurry(lock *locks.Record) {
+	now := s.host.Now()
+	if lock == nil || s.machine.State.Doubts(s.raft.ID()) || now >= lock.At+s.patience() || now < max(lock.At, s.hurriedAt)+s.commits.hold(grace) {
 		return
 	}
 	s.hurriedAt = now
-	q.shared.Recoverer.End(&seampb.Reminder{Session: lock.Session.Message(), Parts: lock.Bare(), Awaited: true}, q.patience())
+	s.shared.Recoverer.End(&seampb.Reminder{Session: lock.Session.Message(), Parts: lock.Bare(), Awaited: true}, s.patience())
 }
 
 // recoveryBytes is about the memory that the recovery of a record takes.

@@ -77,7 +77,7 @@ func (q *Queue) ProposeWaiting() {
 // FlushWrites proposes all the writes that wait, fenced or not.
 func (q *Queue) FlushWrites() {
 	q.FlushSeals()
-	q.leading.fences = fences{}
+	q.leading.scans.fences = fences{}
 	q.proposeWaitingWrites(false)
 }
 

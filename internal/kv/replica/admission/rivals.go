@@ -1,0 +1,55 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/txn/steps"
+)
+
+const (
+	maxRivals = 128
+	// placeKept is how long one that has stopped asking keeps its place.
+	placeKept = 250 * time.Millisecond
+)
+
+// A rival is a session that has found an extent busy. Once it asks again, and until it has had its turn, or has stopped asking, none that came later gets that.
+type rival struct {
+	steps.Extent
+	nonce uint64
+	until time.Duration
+	// waits is set once it has asked again. It may only have been waiting for another key.
+	waits bool
+}
+
+// rivals are in the order in which they first asked.
+type rivals []rival
+
+// expire drops those that have stopped asking, and returns the rest.
+func (all *rivals) expire(now time.Duration) rivals {
+	for i, r := range *all {
+		if r.waits && r.until <= now && len(*all) < maxRivals { // it may only be late, so it holds nobody back but keeps its place
+			(*all)[i].waits, (*all)[i].until = false, r.until+placeKept
+		}
+	}
+	*all = slices.DeleteFunc(*all, func(r rival) bool { return r.until <= now })
+	return *all
+}
+
+// note takes the answer to a step's locks. A session that found one busy is to ask again by until.
+func (all *rivals) note(step *seampb.SessionStep, reply *seampb.StepReply, until time.Duration) {
+	rest := step.Locks
+	for g := range steps.Grants(reply.Grants) {
+		var asked steps.Lock
+		asked, rest = steps.FirstLock(rest)
+		switch i := slices.IndexFunc(*all, func(r rival) bool { return r.nonce == step.Session.Nonce && r.Meets(asked.Extent) }); {
+		case i >= 0 && g.Status == steps.Busy: // it keeps its place
+			(*all)[i].until, (*all)[i].waits = until, true
+		case i >= 0:
+			*all = slices.Delete(*all, i, i+1)
+		case g.Status == steps.Busy && len(*all) < maxRivals:
+			*all = append(*all, rival{steps.Extent{Key: slices.Clone(asked.Key), End: slices.Clone(asked.End)}, step.Session.Nonce, until, false})
+		}
+	}
+}
