@@ -1810,3 +1810,9 @@ These await a second reader.
 | --- | --- | --- |
 | `TestLaggingStoreRelievesOnlyASlowerLeader` | It is `TestLaggingStoreRelievesOnlyAFarSlowerLeader`. Its leader waits 60 ms and not 10, and it has a fourth case. | A lagging store that was 1 ms quicker was given leaders, which [overloaded it](../decisions/detours.md). |
 | `TestAQueueIsNoSlownessWhenThePeersHaveOneToo` | In the case that must shed, the waits are 12.5 ms against 2.5, and not 5 against 1. | The old case is a small wait beside busy peers, which must now shed nothing. `TestSmallWaitIsSlownessOnlyBesideIdlePeers` has it. |
+
+## Edges of the fault model
+
+The expected failures `tail-lost-with-its-mark`, `wrong-replica-refills-others`, `salvage-of-damaged-stores`, `revision-in-a-double` and `copy-writes-first` are deleted.
+They could fail no run, and each demanded what no program can do: to find data that no disk holds, to know which of two clusters the operator means, or to change what a double is.
+Each is now a sentence in [the fault model](../../docs/guarantees.md#outside-the-fault-model), or in the guide to etcd's API.
