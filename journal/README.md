@@ -26,6 +26,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [one-rule-for-disputes](decisions/one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
 | [parts-of-a-replica](decisions/parts-of-a-replica.md) | Where should a replica be cut, so that its parts can change one at a time? |
 | [parts-of-raft](decisions/parts-of-raft.md) | Where should a Raft group of 281 methods be cut, and what did that cost? |
+| [parts-of-the-store](decisions/parts-of-the-store.md) | Where were the store and the engine cut, and what is still tangled? |
 | [current-reads](decisions/current-reads.md) | How is a read confirmed without a lease, or a round of messages for each range? |
 | [witnessed-reads](decisions/witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](decisions/scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
@@ -88,6 +89,8 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [log-disk](decisions/log-disk.md) | How does a store find, and trust, a log on another disk? |
 | [dead-keys](decisions/dead-keys.md) | How does a scan get past what was deleted? |
 | [late-apply](decisions/late-apply.md) | When does a follower apply? |
+| [scheduling-rounds](decisions/scheduling-rounds.md) | Which of a worker's policies pay for themselves, and do rounds on a beat? |
+| [small-savings-in-storage](decisions/small-savings-in-storage.md) | What do kept log files, flatter indexes, less compression and less garbage each gain? |
 | [steady-state](decisions/steady-state.md) | What happens with more accounts than can be cached? |
 | [waiting-for-the-disk](decisions/waiting-for-the-disk.md) | What does a request that needs the disk delay? |
 | [table-summaries](decisions/table-summaries.md) | How do filters and indexes fit, with data 50 times the memory? |

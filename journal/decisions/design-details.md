@@ -11,14 +11,13 @@ with load, and a busy worker keeps the pace of the log's syncs. No range has a g
 its own. The engine only copies a batch into a buffer and its cache, and turns the buffer into tables in the background.
 
 A worker is woken only for what somebody waits for. The end of its own sync, and an acknowledgement, are otherwise left for its next round.
-All the workers' acknowledgements of one sync leave together. While rounds are short, the goroutine that reads a peer's socket runs the round itself.
-Only one does so at a time, and if that round hangs, its socket gets another reader within 200 ms.
+All the workers' acknowledgements of one sync leave together.
 
 A round handles at most 48 timers and 96 bulk tasks, and reads at most 96 old entries for followers that were away, so that
 requests are not kept waiting. Among thousands of ranges, a replica is seldom in the processor's cache when its turn comes. So
 workers and readers take their inputs 16 at a time, and **prefetch** those replicas together.
 
-On a busy worker a follower applies plain writes up to 100 ms late, several at a time, unless a read, a change or an election waits for them (`store/apply.go`).
+On a busy worker a follower applies plain writes up to 100 ms late, several at a time, unless a read, a change or an election waits for them (`store/late.go`).
 Followers that have much to apply take turns, about 256 entries to a round. A store that is catching up gets leaders only from one that is slower ([coming-back.md](coming-back.md)).
 
 Whatever involves two replicas (applying a split or a merge, beginning to install a snapshot, collecting a replica) runs

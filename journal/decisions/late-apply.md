@@ -28,3 +28,5 @@ That is about 0.8 µs an op, and nothing clear in the p99. A range takes only on
 
 On four cores of a shared machine neither this nor the prefetching stood out from the noise, so the gain of prefetching by itself is not known.
 A lookup that misses the cache costs what it did: about 6 µs for its block, of which 4 are the system call.
+
+It was [measured again](scheduling-rounds.md#late-apply-stays) with less noise, and saves about 1.1 µs.

@@ -1816,3 +1816,14 @@ These await a second reader.
 The expected failures `tail-lost-with-its-mark`, `wrong-replica-refills-others`, `salvage-of-damaged-stores`, `revision-in-a-double` and `copy-writes-first` are deleted.
 They could fail no run, and each demanded what no program can do: to find data that no disk holds, to know which of two clusters the operator means, or to change what a double is.
 Each is now a sentence in [the fault model](../../docs/guarantees.md#outside-the-fault-model), or in the guide to etcd's API.
+
+## Rounds are run only by workers
+
+No second reader has seen these yet. [The decision](../decisions/scheduling-rounds.md#lending-goes) has the reasons.
+
+| test | change | why |
+| --- | --- | --- |
+| `TestOneReaderAtATimeRunsARound`, `TestReaderWhoseErrandHangsIsRelieved`, and their two mutants | Deleted. | No reader runs a round any more, so none can be stuck in one. |
+| The store's threaded stress tests | They call `Receive`, where they called `Deliver` and ran any round that it returned. | That is what the network now does. |
+| The scenarios that delay threads | `seekBuffers` is named in its new file. The aim at replication also has `schedule.go` and `logwrite.go`. | Code that was aimed at has moved there. |
+| `TestBusyFollowerAppliesLateUnlessSomebodyWaits`, and the test of bad pages that lists garbage | They reach the same state by its new names. | The types were cut. |
