@@ -1827,3 +1827,4 @@ No second reader has seen these yet. [The decision](../decisions/scheduling-roun
 | The store's threaded stress tests | They call `Receive`, where they called `Deliver` and ran any round that it returned. | That is what the network now does. |
 | The scenarios that delay threads | `seekBuffers` is named in its new file. The aim at replication also has `schedule.go` and `logwrite.go`. | Code that was aimed at has moved there. |
 | `TestBusyFollowerAppliesLateUnlessSomebodyWaits`, and the test of bad pages that lists garbage | They reach the same state by its new names. | The types were cut. |
+| The build with delayed threads | It also hooks `txn`, `cluster` and `membership/quarantine`. | They had moved out of `kv`, and lost their hooks. `TestEveryAimNamesCodeThatExists` failed for the locks and the coordinator. |

@@ -20,7 +20,7 @@ import (
 const hookPackage = "github.com/seamkv/seam/internal/testing/threads/delay"
 
 // hooked are the folders whose packages get hooks.
-var hooked = []string{"internal/kv", "internal/storage"}
+var hooked = []string{"internal/kv", "internal/storage", "internal/txn", "internal/cluster", "internal/membership/quarantine"}
 
 // preludes go at the start of functions. No setting makes an engine so small that a storm's
 // reads often miss its cache, and reach its buffers and tables.
