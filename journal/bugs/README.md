@@ -596,6 +596,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A range that is held at three replicas does not improve their spread](held-at-three-is-not-spread.md) | `held-at-three` |
 | [Span deletes of new callers are refused while the first range is away](audit-backlog-refuses-callers.md) | `audit-backlog-refuses-callers` |
 | [A backup succeeded on files that its place would not serve](backup-on-an-archived-file.md) | |
+| [An archived backup was taken for the cluster's own](archived-backup-of-another-cluster.md) | |
 | [At a node's second freeze, writes waited 6 s](../decisions/stalls.md#the-client) | |
 | [A node that kept freezing got its leaders back each time](../decisions/stalls.md#the-probation) | |
 | [Emptied ranges never merged while scans crossed them](../decisions/load-by-cost.md) | |

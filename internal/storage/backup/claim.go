@@ -24,6 +24,7 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 	} else if err != nil && !Lost(err) {
 		return false, err
 	}
+	claimed := !errors.Is(err, fs.ErrNotExist)
 	var unreadable error
 	if errors.Is(err, ErrWithheld) {
 		unreadable = err
@@ -40,6 +41,8 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 			continue
 		}
 		switch m, err := ReadNamed(ctx, b, n); {
+		case errors.Is(err, ErrWithheld) && !claimed:
+			return false, mayBeTaken(err)
 		case Lost(err):
 			unreadable = err
 		case err != nil:
@@ -51,9 +54,23 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 		}
 	}
 	if !ours && unreadable != nil {
-		return false, fmt.Errorf("it holds backups that may be another cluster's, %w: %v", ErrTaken, unreadable)
+		return false, mayBeTaken(unreadable)
 	}
 	return ours, nil
+}
+
+func mayBeTaken(unreadable error) error {
+	return fmt.Errorf("it holds backups that may be another cluster's, %w: %v", ErrTaken, unreadable)
+}
+
+// mayPassOver reports whether a manifest that could not be read is of no use, or is taken for a cluster's own.
+// A withheld one is still somebody's backup. Only a claim speaks for it, since that was made with the oldest manifest in sight.
+func mayPassOver(ctx context.Context, b Bucket, unreadable error, cluster string) bool {
+	if !errors.Is(unreadable, ErrWithheld) {
+		return Lost(unreadable)
+	}
+	owner, err := readAll(ctx, b, OwnerFile)
+	return errors.Is(err, ErrWithheld) || err == nil && string(bytes.TrimSpace(owner)) == cluster
 }
 
 func taken(owner, cluster string) error {

@@ -24,7 +24,7 @@ func Find(ctx context.Context, b Bucket, at int64) (*Image, error) {
 		return im, err
 	}
 	switch first, err := ReadNamed(ctx, b, t[0]); {
-	case err != nil && !Lost(err):
+	case err != nil && !mayPassOver(ctx, b, err, im.base.Cluster):
 		return nil, fmt.Errorf(`%w; that may be another cluster's, so choose a time from "seam backup list", and pass it as --at`, err)
 	case err == nil && first.Cluster != im.base.Cluster:
 		return nil, fmt.Errorf(`%w; choose a time from "seam backup list", and pass it as --at`, sameCluster(first, im.base))

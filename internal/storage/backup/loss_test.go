@@ -336,3 +336,24 @@ func TestAPlaceIsKnownThoughItsOldestFilesAreArchived(t *testing.T) {
 		}
 	}
 }
+
+// Before release 0.3 no place was claimed, and two clusters could share one.
+func TestAnArchivedBackupMayBeAnotherClusters(t *testing.T) {
+	for _, claimed := range []bool{false, true} {
+		ctx, b := t.Context(), makeUpCluster(1, 200).place(t, InMemory(), Name{0, 20})
+		if !claimed {
+			must(t, b.Delete(ctx, OwnerFile))
+		}
+		must(t, WriteManifest(ctx, b, &Manifest{Cluster: "new", Timestamp: 50, Spans: []*Span{{Timestamp: 50}}}))
+		b = withholding(b, ErrWithheld, Name{0, 20}.File())
+		if _, err := Find(ctx, b, 0); !errors.Is(err, ErrWithheld) {
+			t.Errorf("claimed: %v; a restore of the latest time gives %v", claimed, err)
+		}
+		if err := Claim(ctx, b, "new"); !errors.Is(err, ErrTaken) {
+			t.Errorf("claimed: %v; the later cluster's claim gives %v", claimed, err)
+		}
+		if deleted, err := Prune(ctx, b, 50); deleted > 0 || !errors.Is(err, ErrWithheld) {
+			t.Errorf("claimed: %v; a prune deletes %d files, and gives %v", claimed, deleted, err)
+		}
+	}
+}

@@ -78,7 +78,7 @@ func checkedPlan(ctx context.Context, b Bucket, keepFrom int64) (prunePlan, erro
 			if err == nil {
 				err = sameCluster(other, kept)
 			}
-			if compared[n] = true; err != nil && !Lost(err) {
+			if compared[n] = true; err != nil && !mayPassOver(ctx, b, err, kept.Cluster) {
 				return plan, err
 			}
 		}
