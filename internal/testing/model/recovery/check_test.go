@@ -11,6 +11,8 @@ func (m *model) judge(s *state) violation {
 		return twoOwners
 	case !m.witnessed && m.readsStale(s):
 		return staleRead
+	case m.enough != "":
+		return m.judgeEnough(*s)
 	case m.live:
 		return m.judgeLiveness(s)
 	}
@@ -86,6 +88,14 @@ func (m *model) judgeLiveness(s *state) violation {
 	}
 	m.recovers.add(key)
 	return none
+}
+
+// judgeEnough restarts the processes of the stores that ought to be enough, and lets them run alone.
+func (m *model) judgeEnough(s state) violation {
+	for n := range stores(m.enough).all {
+		m.restart(&s, n, false)
+	}
+	return m.recover(s, stores(m.enough))
 }
 
 // recoverOrWait allows a range to wait for good if some disk has returned, and the newest descriptor

@@ -38,6 +38,8 @@ type scenario struct {
 	fine bool
 	// live checks liveness. oneAway also asks it with each store away, until a disk returns or is gone.
 	live, oneAway bool
+	// enough names stores that must serve every key by themselves, from every state.
+	enough string
 	// witnessed follows one witnessed read, and judges that in place of the leaders' own.
 	witnessed bool
 
