@@ -81,6 +81,7 @@ sim:
 # The long searches of the model of returning disks and witnessed reads: about 40 minutes on three cores.
 model:
 	go test -count=1 -timeout 0 -v ./internal/testing/model/recovery -long -walks 20000
+	go test -count=1 -timeout 0 -v ./internal/testing/model/farewell -long
 	go test -count=1 -timeout 0 -v ./internal/testing/model/links -sends 3 -faults 2
 
 # Takes out each guard of the rules in turn, in a copy of the last commit, and

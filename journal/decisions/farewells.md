@@ -1,0 +1,124 @@
+# Farewells, and dropping a dead voter early
+
+**Neither is built.** This entry has the two designs and what their models say. The store behaves as before.
+
+## The problem
+
+A reboot loses the sync counter, so the store draws a new incarnation, and its ranges must record that without trusting it (R19).
+If another of three voters is dead, they cannot. Among nine nodes, a clean reboot during a dead node's refill stopped 9 of 9 shared ranges.
+A death during a reboot stopped 17 of 17. Only a salvage ends such a stop, though no disk was old.
+
+## Farewells: the rules
+
+A store that stops cleanly leaves a token with each of a few peers, its *keepers*. The one start that takes a majority of the tokens goes on in the old incarnation.
+To the ranges it is then a process that was paused. The names in brackets are those of the [model](../../internal/testing/model/farewell/protocol_test.go).
+
+**To stop:**
+
+1. Fall silent in every range, and sync. Never speak again in this process, even if a later step fails (`silentFirst`). From now on, draw no token for another store (`stoppingDrawsNone`).
+2. Ask the keepers for tokens. If none answers, exit as today, with the sync counter intact.
+3. Blank the sync counter (`counterGoesFirst`).
+4. Write and sync the farewell, and exit. It lists each keeper that answered, with its token. It also names the incarnation and the log's last sync (`namesLastSync`).
+
+**To start:**
+
+1. If the sync counter proves the disk, resume as today. Otherwise, if there is no farewell or the log ends before the sync that it names, draw a new incarnation.
+2. Draw a random name for this start, and keep it only in memory (`freshName`). Ask each keeper for its token under that name, as often as need be. Heed only a grant to that name (`grantNamesStart`).
+3. Say nothing in any range (`silentUntilTaken`) until a majority of the listed keepers have granted (`takesMajority`). Then erase the farewell, set the counter, and resume.
+4. A start may give up at any time. It then draws a new incarnation (`doubtDrawsAnew`), and erases the farewell in the same write (`eraseWhenDrawing`).
+
+**A keeper** has one record for each store: a token, and the name of its taker.
+
+1. It draws the token itself, at random, for each request, and replaces the record (`keeperDraws`).
+2. It grants only that token (`tokenMatches`), to the first name that asks (`oneTaker`), and again to the same name (`grantAgain`).
+3. It replies only once the record is synced (`grantAfterSync`). **That sync must raise its own sync counter**, as a vote does, so the record belongs in the log and not in the engine.
+4. It grants nothing while its own start is undecided (`keeperIsCurrent`), and forgets every record when it draws a new incarnation (`keeperForgets`).
+
+So a keeper needs no consensus. One that is restored draws a new incarnation and refuses, and a refusal is always safe.
+
+**Which keepers.** Safety holds for any choice. The rest of this paragraph is advice that follows from the table below.
+Take three if three answer. If only one peer is left alive, take that one.
+In a healthy cluster of three, leave no farewell: two keepers must both survive, so they add nothing to a wide quorum, and they cost a mere restart its counter.
+
+## What can and cannot be had
+
+| case | does the store keep its incarnation? | states |
+| --- | --- | --- |
+| Four nodes. One reboots, and any other dies at any time. | yes | 332 |
+| Four nodes. A rolling reboot, and any one dies at any time. | yes | 103,457 |
+| Three nodes. One is dead already, and the others reboot in turn. | yes | 167 |
+| Four nodes. One is dead, and the rest restart their processes in any order or together. | yes | 20,556 |
+| A sole keeper's process crashes at any time. | yes | 134 |
+| Three nodes and one keeper. The other peer dies during the reboot. | yes | 280 |
+| Three nodes. A keeper dies while the store is away. | **no**, even if only its process restarted | |
+| All nodes reboot together. | **no**: the last to stop finds no keeper, and then forgets the others' tokens | |
+| A power cut, or a crash between steps 3 and 4 of the stop. | **no** | |
+
+**Three nodes cannot have it both ways.** Suppose that B could go on with A alone, and also with C alone. One image could then be started once beside each, and neither peer could tell.
+That holds for any protocol, and the model shows it for this one. So a death *during* a reboot can be survived for one chosen peer at most.
+
+A stop that leaves a farewell gives up its counter. That is the price: a restart that needed nobody now needs a majority of its keepers.
+
+## Options, and wrong guesses
+
+- **One token in the first range** was the first design. It is safe while that range is, even for one of its voters (195,688 states), and it serves a bystander through any one death. It lost for three reasons.
+  A silent store cannot vote, so one of three voters beside a dead one can leave no token. That is every reboot in a cluster of three, in the very case that matters.
+  While the range has no quorum, no store can return. And if the whole range is rolled back, a used token revives, and two processes share an incarnation in ranges that were never restored.
+- **Keep the counter as well**, so that a restart need not ask. This is unsafe. The restart leaves the token unused, and an image of the stop takes it later. One stop may leave only one proof.
+- **The store chooses the token.** A late copy of its request then puts back a token that was taken.
+- **Keepers hold tokens only in memory.** This was not modelled. It is simpler, but a restart of all processes would lose every token after the counters were given up.
+- **Any one keeper suffices.** Two starts then take one token each.
+- I expected a restart of all processes to deadlock the first range's design. It does not (1,354 states): those who stop last find no quorum, keep their counters, and return first.
+  Keepers unwind in the same order, but only with `stoppingDrawsNone`. Without it, two stores that stop together wait for each other.
+
+## The model of farewells
+
+It is [a package of its own](../../internal/testing/model/farewell/doc.go), without Raft. It checks that one process at most speaks in an incarnation, and that its disk has all that was said in it.
+The [model of returning disks](recovery-model.md) shows that this is enough: a restart in the same incarnation is safe there, and serves beside a dead voter.
+An image may be taken between any two steps, and be restored in place, where the counter may survive, or be started on another machine. A crash may come between any two steps.
+A request or a grant may be lost, late or repeated.
+
+| search, with every rule in | states |
+| --- | --- |
+| one keeper: two stops, a crash, an image (perhaps torn), a held message | 159,856 |
+| three keepers: a stop, a crash, an image | 36,013 |
+| the store and its keeper are both restored | 10,370 |
+| two stores keep for each other, and both are restored | 498,077 |
+| long: the first, with two crashes and two uses of the image | 7,917,691 |
+| long: three keepers, with a held message; with one restored; with two stops | 411,021; 140,617; 136,337 |
+
+Each of the 17 rules is left out in turn, and each mistake is caught: 15 break safety, and `grantAgain` and `stoppingDrawsNone` leave a store waiting.
+The default run takes 8 s of CPU, and the long searches take another minute and several gigabytes.
+
+**Not modelled:**
+
+- The two models are joined by argument, and no search runs both. Neither the simulator nor the mutants know of farewells.
+- A start that gives up leaves its tokens unused, so an image of the stop may take them later, after the next incarnation has run. That is a paused original beside its clone.
+  The other model searches this for three voters, but has no room for five voters and a clone. A store that gave up should go on asking for its tokens, to spoil them.
+- How long a start waits before it gives up. To give up beside a dead voter stops the ranges, so it should wait long for silent keepers, and not at all once a majority is impossible.
+- A late request for a token replaces a good one. That is searched for safety, but it can cost a store its farewell.
+- An image whose engine is older than its log, a damaged disk, a snapshot of a machine's memory, two random numbers that are equal, and peers of an older version.
+
+## Dropping a dead voter early
+
+A range of three drops a voter that is dead but not gone, through a joint configuration, and keeps it as a learner. Both survivors then hold every commit, and together they are a wide quorum.
+R19 needs no change. [The scenarios](../../internal/testing/model/recovery/earlydrop_test.go) let the dropped store speak at any time.
+
+| search | states |
+| --- | --- |
+| safe with any one store restored, during the drop; after it | 70,345; 33,762 |
+| safe with a survivor cloned | 294,310 |
+| safe with a restore while the learner is promoted again | 51,823 |
+| long: a restore with a write and a record; with two elections | 2,027,849; 1,456,616 |
+| long: two storms of 20,000 walks, in steps | 1,065,303; 1,044,821 |
+| the survivors alone serve after two reboots; after a power cut | 91,214; 14,231 |
+
+If votes and acknowledgements are not weighed, the dropped voter and a restored survivor lose an entry. So the drop does rest on R19.
+
+**It protects only once it is over, and durably so.** A reboot in the joint configuration stops the range, since the outgoing half still needs the dead voter.
+So does a leader's power cut just after it applied the end of the change, if it loses its commit index and the other survivor has not heard. Both are then back in the joint configuration.
+One more entry on both survivors closes that window. The builder should append one, and say that a node may go only after that.
+
+**The price.** Suppose that C was only cut off, and returns, and A or B dies. Without the drop the range goes on. With it the range stops, even if C has caught up as a learner.
+It is out of danger once C is a voter again, so promotion should be prompt. The model has no time or zones, so it says nothing of when to drop, or of sparing a zone that falls silent together.
+Nor was the drop searched during a split or a merge, or from five voters.
