@@ -593,7 +593,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A forced removal's steps acted before their audit entries were saved](write-off-before-its-entry.md) | |
 | [A write-off could outlast its only audit entry](write-off-on-one-disk.md) | |
 | [Stores that a passing disk error had stopped waited for a restart](held-store-never-looked-again.md) | |
-| [A range that is held at three replicas does not improve their spread](held-at-three-is-not-spread.md) | `held-at-three` |
+| [A range that is held at three replicas does not improve their spread](held-at-three-is-not-spread.md) | |
 | [Span deletes of new callers are refused while the first range is away](audit-backlog-refuses-callers.md) | `audit-backlog-refuses-callers` |
 | [A backup succeeded on files that its place would not serve](backup-on-an-archived-file.md) | |
 | [An archived backup was taken for the cluster's own](archived-backup-of-another-cluster.md) | |

@@ -18,6 +18,7 @@ func TestNextByPolicy(t *testing.T) {
 		{"grows, and hurries past four", "a1 b2 c3 d4 a5:draining e6", "1 2 3", 5, "", "A. J.! L! A.! J.! L!"},
 		{"grows by two where four would need a zone", "a1 b2 c3 a4 a5:draining b6", "1 2 3", 5, "", "A. A.! J.! L!"},
 		{"grows as far as it can", "a1 b2 c3 d4", "1 2 3", 5, "", "A4 J4! L!"},
+		{"is spread though it is held at three", "a1 b2 b3 c3", "1 2 3", 5, "", "A4! J4/3 L! R3!"},
 		{"replaces the dead before it grows", "a1 b2 c3:dead c4", "1 2 3?", 5, "", "A4! J4/3! L! R3!"},
 		{"3, 1 and 1 become 2, 2 and 1", "a1 b2 c3 a4 a5:silent b6", "1 2 3 4 5?", 5, "", "A6! J6/5 L! R5!"},
 		{"two that are gone are dropped", "a1 b2 c3 a4:gone b5:gone", "1 2 3 4? 5?", 5, "", "J/4! L! R4! J/5! L! R5!"},
@@ -66,10 +67,12 @@ func TestAnyRangeComesToItsPolicy(t *testing.T) {
 			p.voters = append(p.voters, p.store(m.Store))
 		}
 		spare := slices.DeleteFunc(slices.Clone(p.c.open), func(s *store) bool { return !p.canAdd(s) })
+		if len(spare) == 1 && p.weakens(p.voters, spare[0]) { // it must stay at three, and is judged as such a range
+			p.c = c
+		}
 		switch {
 		case err != nil || count(p.voters, (*store).open) < len(p.voters):
-		case len(p.voters) < r.Replicas && len(spare) == 1 && p.weakens(p.voters, spare[0]): // it stays at three
-		case len(p.voters) > r.Replicas, len(p.voters) < r.Replicas && len(spare) > 0:
+		case len(p.voters) > p.c.replicas, len(p.voters) < p.c.replicas && len(spare) > 0:
 			err = fmt.Errorf("it has %d members", len(p.voters))
 		case p.spread(p.voters, nil) < p.attainable():
 			err = fmt.Errorf("it is not spread")

@@ -33,6 +33,11 @@ func Next(c *Cluster, r Range, rnd *rand.Rand) Step {
 			return step
 		}
 	}
+	if three := p; p.c != c && p.heldAtThree() {
+		if three.c = c; three.spread(p.voters, nil) < three.restorable() {
+			p = three // it can still be spread as a range of three would be
+		}
+	}
 	p.chooseGoal()
 	if step := p.leaveSlowStore(); step.Action != Stay {
 		step.Repair = true

@@ -36,6 +36,15 @@ func (p *plan) needsPartner(s *store) bool {
 	return p.c.replicas == MostReplicas && p.healthy() == len(p.voters) && p.weakens(p.voters, s)
 }
 
+// heldAtThree reports whether the only store that could join the range needs a partner.
+func (p *plan) heldAtThree() bool {
+	if len(p.voters) != Replication {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(p.c.usable), func(s *store) bool { return slices.Contains(p.voters, s) || p.risks(s) })
+	return len(others) == 1 && p.needsPartner(others[0])
+}
+
 // partner adds the fifth store of a range that has chosen its fourth. One that has just failed it comes last.
 func (p *plan) partner(fourth *store) (step Step) {
 	four := append(slices.Clone(p.voters), fourth)
