@@ -52,8 +52,11 @@ func (u *upgrade) checkFolder(p *process) {
 	if u.committed[p] {
 		return
 	}
-	u.committed[p] = true
-	if saved, err := membership.Load(p.disk, ""); err == nil && saved.CheckVersion(membership.Versions{Newest: earlierBuild}) == nil {
+	saved, err := membership.Load(p.disk, "")
+	if err != nil { // its disk is failing, so it is looked at again with the next batch
+		return
+	}
+	if u.committed[p] = true; saved.CheckVersion(membership.Versions{Newest: earlierBuild}) == nil {
 		u.c.Failf("%s takes a batch of the later version, and the earlier build opens its folder", p.node.Name)
 	}
 }
