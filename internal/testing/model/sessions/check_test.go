@@ -18,19 +18,31 @@ func (m *model) takeEffect(s *state, i int) {
 		t.record, t.first = record{p.at, p.seen}, int8(i)
 	}
 	next := t.now()
+	declined := false
 	for k, u := range c.uses {
+		declined = declined || u.floored() && m.balance(k, next[k]) < 1
+	}
+	if declined != p.declined {
+		m.fail("a call is not judged on the balance at its Commit")
+	}
+	for k, u := range c.uses {
+		shared := p.addLocks[k] != 0
 		switch {
 		case u == unused:
 			continue
-		case p.seen[k] != next[k]:
+		case p.seen[k] != next[k] && !(shared && u.quiet()):
 			m.fail("a call commits on values that are out of date")
-		case p.at <= t.used[k]:
+		case p.at <= t.excluded[k], p.at <= t.used[k] && !shared:
 			m.fail("a key's timestamps are not in the order of its calls")
-		case u == writes:
-			next[k] = next[k].after(i)
-			t.wrote[i][k] = next[k]
+		case u.changes() && !declined:
+			next[k] = next[k].after(i, u)
+			if t.wrote[i][k] = next[k]; shared {
+				t.wrote[i][k], t.added[i][k] = value{}.after(i, u), receipt{p.at, p.addLocks[k]}
+			}
 		}
-		t.used[k] = p.at
+		if t.used[k] = max(t.used[k], p.at); !shared {
+			t.excluded[k] = p.at
+		}
 	}
 	t.length++
 	t.history[t.length], t.applied[i] = next, true
@@ -48,7 +60,11 @@ func (m *model) answer(s *state, i int) {
 		m.fail("a call that has not committed is answered")
 	}
 	for k, wrote := range t.wrote[of] {
-		if wrote != 0 && !slices.ContainsFunc(s.keys[k].versions[:], func(v version) bool { return v.value == wrote }) {
+		there := slices.ContainsFunc(s.keys[k].versions[:], func(v version) bool { return v.value == wrote })
+		if t.added[of][k].at != 0 {
+			there = s.keys[k].applied().adds&wrote.adds != 0
+		}
+		if wrote != (value{}) && !there {
 			m.fail("an acknowledged write is not in its range")
 		}
 	}
@@ -70,26 +86,41 @@ func (m *model) readAt(s *state, i int, ts int8) {
 func (m *model) wasTrue(s *state, i int) bool {
 	c, p := m.calls[i], s.calls[i]
 	return slices.ContainsFunc(s.truth.history[p.from:s.truth.length+1], func(then values) bool {
-		return (c.uses[0] == unused || c.uses[0] == reads && then[0] == p.seen[0]) && (c.uses[1] == unused || c.uses[1] == reads && then[1] == p.seen[1])
+		for k, u := range c.uses {
+			if u != unused && (u != reads || then[k] != p.seen[k]) {
+				return false
+			}
+		}
+		return true
 	})
 }
 
 func (m *model) resolved(s *state, k int) int8 {
-	if key := &s.keys[k]; key.lock.grant != 0 && m.off != resolvedStopsAtLocks {
-		return min(key.lock.grant, key.closed)
+	if l := s.keys[k].earliest(); l.grant != 0 && m.off != resolvedStopsAtLocks && !(l.adds && m.off == resolvedStopsAtAddLocks) {
+		return min(l.grant, s.keys[k].closed)
 	}
 	return s.keys[k].closed
 }
 
 // check is done in every state.
 func (m *model) check(s *state) {
-	for k, key := range s.keys {
+	for k := range s.keys {
+		key := &s.keys[k]
 		s.truth.resolved[k] = max(s.truth.resolved[k], m.resolved(s, k))
-		salvaged := key.present()
-		for _, b := range s.homes[key.lock.session].kept {
-			for _, v := range b[k].versions {
-				if v.at != 0 && b[k].grant == key.lock.grant {
-					salvaged = v.value
+		m.checkAdds(s, k)
+		salvaged := key.applied()
+		if m.off == salvageFoldsDeferred {
+			salvaged = key.present()
+		}
+		for session, l := range key.locks {
+			for n := 0; n < nBatches && l.grant != 0; n++ {
+				p := &s.homes[session].kept[n][k]
+				for _, v := range p.versions {
+					if v.at != 0 && p.grant == l.grant && p.adds {
+						salvaged = m.plus(salvaged, v.value)
+					} else if v.at != 0 && p.grant == l.grant {
+						salvaged = v.value
+					}
 				}
 			}
 		}
@@ -105,6 +136,9 @@ type scenario struct {
 	closed [nKeys]int8
 	calls  []call
 	budget budget
+	// opening has the balances before any call. A long scenario is searched only with -long.
+	opening [nKeys]int8
+	long    bool
 }
 
 // A model is one search.
@@ -118,6 +152,8 @@ type model struct {
 	queue []*node
 	from  *node
 	moves int
+	// next is where a move is tried, so that only new states are allocated.
+	next state
 }
 
 type node struct {
@@ -138,22 +174,23 @@ func (m *model) move(s *state, what string, do func(*state), args ...int) {
 	if m.broken != "" {
 		return
 	}
-	next := *s
-	do(&next)
-	if m.check(&next); next != *s {
+	next := &m.next
+	*next = *s
+	do(next)
+	if m.check(next); *next != *s {
 		m.moves++
 	}
-	hash := maphash.Comparable(m.seed, next)
+	hash := maphash.Comparable(m.seed, *next)
 	if m.seen[hash] && m.broken == "" {
 		return
 	}
-	n := &node{state: new(next), parent: m.from, move: what, args: [2]int8{-1, -1}}
+	n := &node{state: new(*next), parent: m.from, move: what, args: [2]int8{-1, -1}}
 	for i, arg := range args {
 		n.args[i] = int8(arg)
 	}
 	if m.seen[hash] = true; m.broken != "" {
 		m.from = n
-	} else if max(next.keys[0].closed, next.keys[1].closed) <= lastTime {
+	} else if max(next.keys[0].closed, next.keys[1].closed, next.keys[2].closed) <= lastTime {
 		m.queue = append(m.queue, n)
 	}
 }
@@ -161,7 +198,9 @@ func (m *model) move(s *state, what string, do func(*state), args ...int) {
 // search goes breadth first, and returns the schedule that breaks a check, or "".
 func (m *model) search() string {
 	first := &state{joined: m.joined, budget: m.budget}
-	first.keys[0].closed, first.keys[1].closed = m.closed[0]+1, m.closed[1]+1
+	for k := range first.keys {
+		first.keys[k].closed = m.closed[k] + 1
+	}
 	m.seed, m.seen, m.queue = maphash.MakeSeed(), map[uint64]bool{}, []*node{{state: first}}
 	for len(m.queue) > 0 && m.broken == "" {
 		m.from, m.queue[0], m.queue, m.moves = m.queue[0], nil, m.queue[1:], 0
@@ -186,7 +225,7 @@ func (m *model) expand(s *state) {
 	for i := range m.calls {
 		if s.calls[i].phase == unsent {
 			m.move(s, "the caller makes call", func(s *state) {
-				if s.calls[i].phase = waiting; m.calls[i].uses[0] != writes && m.calls[i].uses[1] != writes {
+				if s.calls[i].phase = waiting; !m.calls[i].changes() {
 					s.calls[i].from = s.truth.length
 				}
 			}, i)
@@ -200,11 +239,11 @@ func (m *model) expand(s *state) {
 	m.reshape(s)
 }
 
-// anyWaits excuses the calls of a session that was ended, and a read of two keys that a split has parted.
+// anyWaits excuses the calls of a session that was ended or has lost its home, and a read of two keys that a split has parted.
 func (m *model) anyWaits(s *state) bool {
 	for i, c := range m.calls {
-		ended := c.kind == transaction && (s.coordinators[c.session].lost || !s.homes[c.session].open)
-		if s.calls[i].phase != answered && !ended && (c.kind != currentRead || s.joined) {
+		ended := c.kind == transaction && (s.coordinators[c.session].lost || !s.homes[c.session].open || s.cutOff(c.session))
+		if s.calls[i].phase != answered && !ended && (c.kind != currentRead || s.joined || c.uses != audit) {
 			return true
 		}
 	}

@@ -2,17 +2,22 @@
 
 package sessions
 
+import "slices"
+
 // A coordinator may run any transaction that has its locks, and close its batch, at any time. An answer
 // arrives as its command is applied, since to get it late is only to act on it late.
 func (m *model) coordinate(s *state, session int) {
 	co := &s.coordinators[session]
-	var wanted [nKeys]bool
+	var wanted [nKeys][]use
 	busy := false
 	for i, c := range m.calls {
 		if p := s.calls[i]; c.kind == transaction && c.session == session && p.phase != unsent {
 			busy = true
 			for k, u := range c.uses {
-				wanted[k] = wanted[k] || u != unused && p.phase == waiting && (p.obstacle == 0 || int(p.obstacle) == k+1)
+				repeats := c.named && co.slots[c.idKey()].record.at != 0
+				if u != unused && p.phase == waiting && (p.obstacle == 0 || int(p.obstacle) == k+1) && !(repeats && u.quiet()) {
+					wanted[k] = append(wanted[k], u)
+				}
 			}
 			if !co.lost {
 				m.advance(s, session, i)
@@ -20,12 +25,15 @@ func (m *model) coordinate(s *state, session int) {
 		}
 	}
 	switch {
-	case !busy:
+	case !busy, !s.homes[session].opened && s.cutOff(session):
 	case !s.homes[session].opened:
 		m.deliver(s, stray{what: strayOpen, session: int8(session)}, "session opens", func(s *state) { s.homes[session] = home{opened: true, open: true} })
 	default:
 		for k := range nKeys {
-			m.stepFor(s, session, k, wanted[k] && !co.lost)
+			if co.lost {
+				wanted[k] = nil
+			}
+			m.stepFor(s, session, k, wanted[k])
 		}
 		m.closeBatch(s, session)
 	}
@@ -45,19 +53,31 @@ func (m *model) deliver(s *state, c stray, what string, do func(*state)) {
 
 func (m *model) advance(s *state, session, i int) {
 	co, c, p := &s.coordinators[session], m.calls[i], s.calls[i]
+	first := co.slots[c.idKey()].record
 	granted, applied, later := true, true, true
 	for k, u := range c.uses {
-		if l := &co.slots[k]; u != unused {
-			granted, applied = granted && l.grant != 0, applied && (co.owed[k] != p.batch+1 || l.step.part.versions[0].at == 0)
-			later = later && (u != writes || l.grant > co.slots[idKey].record.at)
+		l := &co.slots[k]
+		if u == unused {
+			continue
 		}
+		applied = applied && (co.owed[k] != p.batch+1 || l.step.part.versions[0].at == 0)
+		if u.quiet() && m.off == answerWhileDeferred {
+			applied = applied && m.resolved(s, k) >= p.at
+		}
+		if c.named && first.at != 0 && u.quiet() {
+			// An add lock's grant proves nothing about the first call, so the range is asked.
+			older := s.keys[k].earliest().grant
+			later = later && (older == 0 || older >= first.at || m.off == repeatAsksTheRanges)
+			continue
+		}
+		granted, later = granted && l.grant != 0 && m.covers(l, k, u), later && (!u.changes() || l.grant > first.at)
 	}
-	switch first := co.slots[idKey].record; {
-	case p.phase == committed && (applied || m.off == answerAfterUnlocks), p.phase == ran && c.uses[0] != writes && c.uses[1] != writes && m.off == readsCommitToo:
+	switch {
+	case p.phase == committed && (applied || m.off == answerAfterUnlocks), p.phase == ran && !c.changes() && m.off == readsCommitToo:
 		m.move(s, "the answer goes to call", func(s *state) { m.answer(s, i) }, i)
 	case p.phase != waiting || co.committing:
 	case c.named && first.at != 0:
-		if co.batch.parts[idKey].record.at == 0 && (granted && (later || m.off == repeatNeedsLaterGrants) || m.off == repeatLocksAllKeys) {
+		if co.batch.parts[c.idKey()].record.at == 0 && (granted && (later || m.off == repeatNeedsLaterGrants) || m.off == repeatLocksAllKeys) {
 			m.move(s, "the record answers call", func(s *state) { s.calls[i].seen = first.seen; m.answer(s, i) }, i)
 		}
 	case granted && co.batch.number < nBatches:
@@ -72,6 +92,12 @@ func (m *model) run(s *state, session, i int) {
 			if p.seen[k] = l.value; p.at == 0 || m.off != timestampAboveAllKeys {
 				p.at = max(p.at, l.grant+1, l.last+1)
 			}
+			if l.adds {
+				p.seen[k], p.addLocks[k] = value{}, l.grant
+				p.declined = p.declined || u.floored() && m.off == shortIsNoDecline && !m.fits(&l, k)
+			} else {
+				p.declined = p.declined || u.floored() && m.balance(k, l.value) < 1
+			}
 		}
 	}
 	for k, u := range c.uses {
@@ -79,11 +105,15 @@ func (m *model) run(s *state, session, i int) {
 			continue
 		}
 		l, part := &co.slots[k], &co.batch.parts[k]
-		if l.last, part.grant, part.through = p.at, l.grant, p.at; u == writes {
-			l.value = l.value.after(i)
-			*firstZero(part.versions[:]) = version{p.at, l.value}
+		if l.last, part.grant, part.through, part.adds = p.at, l.grant, p.at, l.adds; u.changes() && !p.declined {
+			l.value = l.value.after(i, u)
+			v := version{p.at, l.value}
+			if l.adds {
+				v.value = value{}.after(i, u)
+			}
+			*firstZero(part.versions[:]) = v
 		}
-		if c.named && k == idKey {
+		if c.named && k == c.idKey() {
 			l.record = record{p.at, p.seen}
 			part.record = l.record
 		}
@@ -119,6 +149,9 @@ func (m *model) closeBatch(s *state, session int) {
 				co.sendParts()
 			}
 		}, session)
+		return
+	}
+	if s.cutOff(session) {
 		return
 	}
 	m.deliver(s, stray{what: strayCommit, session: int8(session), batch: b}, "the Commit arrives", func(s *state) {
@@ -165,19 +198,39 @@ func (m *model) lose(co *coordinator) {
 	co.lost, co.batch = true, batch{}
 }
 
-func (m *model) stepFor(s *state, session, k int, wanted bool) {
+func (m *model) stepFor(s *state, session, k int, wanted []use) {
 	co := &s.coordinators[session]
-	l, key := co.slots[k], &s.keys[k]
+	l, own := co.slots[k], s.keys[k].locks[session]
 	step := l.step
+	idle := l.grant != 0 && co.batch.parts[k].grant == 0
+	giveUp := func(s *state) { s.coordinators[session].slots[k] = slot{step: givingUp(l.grant)} }
 	switch {
-	case l.grant != 0 && co.batch.parts[k].grant == 0 && !wanted:
-		m.move(s, "a lock is given up", func(s *state) { s.coordinators[session].slots[k] = slot{step: givingUp(l.grant)} }, session, k)
-	case l.grant == 0 && wanted:
-		step.locks = true
+	case idle && wanted == nil:
+		m.move(s, "a lock is given up", giveUp, session, k)
+	case l.grant == 0 && wanted != nil:
+		if step.locks = true; !co.exact[k] {
+			step.asks = escrowFor(wanted)
+		}
 	}
-	if stray := key.lock.grant != 0 && int(key.lock.session) == session && l.grant == 0 && !l.step.any(); stray && !co.lost {
-		m.move(s, "a reminder has a lock given up", func(s *state) { s.coordinators[session].slots[k].step = givingUp(key.lock.grant) }, session, k)
+	if idle && wanted != nil && s.budget.yields > 0 {
+		m.move(s, "a wanted lock is given up", func(s *state) { s.budget.yields--; giveUp(s) }, session, k)
 	}
+	if idle && slices.ContainsFunc(wanted, func(u use) bool { return !m.covers(&l, k, u) }) {
+		m.move(s, "an add lock is given up for an exclusive one", func(s *state) { s.coordinators[session].exact[k] = true; giveUp(s) }, session, k)
+	}
+	if stray := own.grant != 0 && l.grant == 0 && !l.step.any(); stray && !co.lost {
+		m.move(s, "a reminder has a lock given up", func(s *state) { s.coordinators[session].slots[k].step = givingUp(own.grant) }, session, k)
+	}
+	if m.send(s, session, k, step); step.asks.adds && s.budget.exclusives > 0 {
+		spent := *s
+		spent.budget.exclusives--
+		step.asks = escrow{}
+		m.send(&spent, session, k, step)
+	}
+}
+
+func (m *model) send(s *state, session, k int, step step) {
+	key := &s.keys[k]
 	if !step.any() || step.part.grant == 0 && key.fenced && m.off == fenceRefusesAtOnce {
 		return
 	}
@@ -185,7 +238,10 @@ func (m *model) stepFor(s *state, session, k int, wanted bool) {
 		co, key := &s.coordinators[session], &s.keys[k]
 		granted := m.exchange(s, session, k, step)
 		if co.slots[k], co.owed[k] = (slot{}), 0; granted {
-			co.slots[k] = slot{grant: key.lock.grant, value: key.present(), record: key.record}
+			own := key.locks[session]
+			if co.slots[k] = (slot{grant: own.grant, value: key.present(), record: key.record}); step.asks.adds {
+				co.slots[k] = slot{grant: own.grant, escrow: own.escrow}
+			}
 		}
 		for i, c := range m.calls {
 			if p := &s.calls[i]; step.locks && c.kind == transaction && c.session == session && c.uses[k] != unused && p.phase == waiting {

@@ -3,6 +3,7 @@
 package sessions
 
 import (
+	"flag"
 	"slices"
 	"testing"
 )
@@ -56,25 +57,32 @@ var (
 	apart         = [nKeys]int8{0, 3}
 )
 
-var scenarios = []scenario{
-	{"a transfer with every fault", false, apart, []call{{uses: both}}, budget{2, 1, 2, 0}},
-	{"a fenced scan", false, apart, []call{{uses: both}, {kind: fencedScan, uses: audit}}, budget{1, 1, 0, 0}},
-	{"a scan with no fence", false, apart, []call{{uses: both}, {kind: sealedScan, uses: audit}}, budget{0, 1, 1, 0}},
-	{"a scan beside writes", false, apart, []call{{uses: first}, {kind: plainWrite, uses: second}, {kind: sealedScan, uses: audit}}, budget{0, 0, 1, 1}},
-	{"a scan beside a shared range", true, [nKeys]int8{}, []call{{uses: first}, {uses: second, session: 1}, {kind: sealedScan, uses: audit}}, budget{0, 0, 1, 0}},
-	{"an audit beside writes", false, apart, []call{{uses: audit}, {kind: plainWrite, uses: first}, {kind: plainWrite, uses: second}}, budget{0, 1, 0, 0}},
-	{"gets", false, apart, []call{{uses: both}, getFirst, getSecond}, budget{0, 0, 1, 0}},
-	{"a span in one range", true, [nKeys]int8{}, []call{{uses: first}, {uses: second}, {uses: both}, {kind: currentRead, uses: audit}}, budget{}},
-	{"a span across a merge", false, [nKeys]int8{3, 0}, []call{{uses: both}, {uses: second, session: 1}, getSecond}, budget{0, 0, 1, 0}},
-	{"a busy key", false, apart, []call{{uses: both}, {uses: first}, {kind: plainWrite, uses: first}}, budget{1, 1, 0, 0}},
-	{"a repeat in one session", false, apart, []call{{uses: both, named: true}, {uses: both, named: true}}, budget{1, 1, 0, 0}},
-	{"a repeat at another node", false, [nKeys]int8{}, []call{{uses: both, named: true}, {uses: both, named: true, session: 1}}, budget{0, 1, 0, 0}},
-	{"two batches and a fenced scan", false, [nKeys]int8{}, []call{{uses: both}, {uses: both}, {kind: fencedScan, uses: audit}}, budget{}},
+var long = flag.Bool("long", false, "search the long scenarios too")
+
+var scenarios = slices.Concat(exclusiveScenarios, addScenarios)
+
+var exclusiveScenarios = []scenario{
+	{name: "a transfer with every fault", closed: apart, calls: []call{{uses: both}}, budget: budget{leaderChanges: 2, suspicions: 1, reshapes: 2}},
+	{name: "a fenced scan", closed: apart, calls: []call{{uses: both}, {kind: fencedScan, uses: audit}}, budget: budget{leaderChanges: 1, suspicions: 1}},
+	{name: "a scan with no fence", closed: apart, calls: []call{{uses: both}, {kind: sealedScan, uses: audit}}, budget: budget{suspicions: 1, reshapes: 1}},
+	{name: "a scan beside writes", closed: apart, calls: []call{{uses: first}, {kind: plainWrite, uses: second}, {kind: sealedScan, uses: audit}}, budget: budget{reshapes: 1, leaps: 1}},
+	{name: "a scan beside a shared range", joined: true, calls: []call{{uses: first}, {uses: second, session: 1}, {kind: sealedScan, uses: audit}}, budget: budget{reshapes: 1}},
+	{name: "an audit beside writes", closed: apart, calls: []call{{uses: audit}, {kind: plainWrite, uses: first}, {kind: plainWrite, uses: second}}, budget: budget{suspicions: 1}},
+	{name: "gets", closed: apart, calls: []call{{uses: both}, getFirst, getSecond}, budget: budget{reshapes: 1}},
+	{name: "a span in one range", joined: true, calls: []call{{uses: first}, {uses: second}, {uses: both}, {kind: currentRead, uses: audit}}},
+	{name: "a span across a merge", closed: [nKeys]int8{3, 0}, calls: []call{{uses: both}, {uses: second, session: 1}, getSecond}, budget: budget{reshapes: 1}},
+	{name: "a busy key", closed: apart, calls: []call{{uses: both}, {uses: first}, {kind: plainWrite, uses: first}}, budget: budget{leaderChanges: 1, suspicions: 1}},
+	{name: "a repeat in one session", closed: apart, calls: []call{{uses: both, named: true}, {uses: both, named: true}}, budget: budget{leaderChanges: 1, suspicions: 1}},
+	{name: "a repeat at another node", calls: []call{{uses: both, named: true}, {uses: both, named: true, session: 1}}, budget: budget{suspicions: 1}},
+	{name: "two batches and a fenced scan", calls: []call{{uses: both}, {uses: both}, {kind: fencedScan, uses: audit}}},
 }
 
 func TestEveryStateKeepsThePromises(t *testing.T) {
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
+			if s.long && !*long {
+				t.Skip("it needs -long")
+			}
 			t.Parallel()
 			m := &model{scenario: s}
 			if schedule := m.search(); schedule != "" {

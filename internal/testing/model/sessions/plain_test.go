@@ -2,20 +2,19 @@
 
 package sessions
 
+import "slices"
+
 // plain makes the moves of the requests that go straight to a leader.
 func (m *model) plain(s *state, i int) {
 	c := m.calls[i]
-	k := 0
-	if c.uses[0] == unused {
-		k = 1
-	}
+	k := slices.IndexFunc(c.uses[:], func(u use) bool { return u != unused })
 	switch {
 	case s.calls[i].phase != waiting:
-	case c.kind == plainWrite && !s.keys[k].fenced && (s.keys[k].lock.grant == 0 || m.off == writeWaits):
+	case c.kind == plainWrite && !s.keys[k].fenced && (!s.keys[k].locked() || m.off == writeWaits || m.off == writeWaitsForAddLocks && s.keys[k].earliest().adds):
 		m.move(s, "a plain write applies for call", func(s *state) {
 			s.raise(k, s.keys[k].closed+1)
 			s.calls[i].at, s.calls[i].seen[k] = s.keys[k].closed, s.keys[k].present()
-			m.store(s, k, version{s.keys[k].closed, s.keys[k].present().after(i)})
+			m.store(s, k, version{s.keys[k].closed, s.keys[k].present().after(i, writes)})
 			m.takeEffect(s, i)
 			m.answer(s, i)
 		}, i)
@@ -31,8 +30,8 @@ func (m *model) currentRead(s *state, i, k int) {
 	both := c.uses[0] != unused && c.uses[1] != unused
 	earliest := int8(0)
 	for j, key := range s.keys {
-		if c.uses[j] != unused && key.lock.grant != 0 && (earliest == 0 || key.lock.grant < earliest) {
-			earliest = key.lock.grant
+		if l := key.earliest(); c.uses[j] != unused && l.grant != 0 && (earliest == 0 || l.grant < earliest) {
+			earliest = l.grant
 		}
 	}
 	free := earliest
@@ -45,7 +44,7 @@ func (m *model) currentRead(s *state, i, k int) {
 		m.move(s, "the present is read by call", func(s *state) { m.readAt(s, i, s.keys[k].closed) }, i)
 	case found == 0:
 		m.move(s, "a lock is found by call", func(s *state) { s.calls[i].found[k] = s.keys[k].closed }, i)
-	case free > found:
+	case free > found && (both || !s.keys[k].earliest().beside || m.off == getNeedsGap):
 		m.move(s, "the time of a grant is read by call", func(s *state) { m.readAt(s, i, free) }, i)
 	}
 }
@@ -53,9 +52,9 @@ func (m *model) currentRead(s *state, i, k int) {
 // scan visits each key's range twice, and then reads at the largest timestamp of the first visits (R23).
 func (m *model) scan(s *state, i int) {
 	p, fences := s.calls[i], m.calls[i].kind == fencedScan
-	const all = 1<<nKeys - 1
+	const all = 1<<nPaired - 1
 	at := max(p.found[0], p.found[1])
-	for k, key := range s.keys {
+	for k, key := range s.keys[:nPaired] {
 		switch {
 		case p.visited>>k&1 == 0 && fences && !key.fenced:
 			m.move(s, "a fence is put on key", func(s *state) {
@@ -68,9 +67,9 @@ func (m *model) scan(s *state, i int) {
 		case p.visited == all && p.sealed>>k&1 == 0:
 			m.move(s, "a scan seals key", func(s *state) {
 				p := &s.calls[i]
-				for j := range nKeys {
+				for j := range nPaired {
 					if j == k || s.joined {
-						p.spoiled = p.spoiled || p.sealed>>j&1 == 0 && (key.closed > p.found[j] || s.keys[j].lock.grant != 0 && m.off != sealFailsOnLock)
+						p.spoiled = p.spoiled || p.sealed>>j&1 == 0 && (key.closed > p.found[j] || s.keys[j].locked() && m.off != sealFailsOnLock)
 						p.sealed, s.keys[j].fenced = p.sealed|1<<j, false
 					}
 				}

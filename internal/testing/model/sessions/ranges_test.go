@@ -2,47 +2,67 @@
 
 package sessions
 
+import "slices"
+
 // exchange applies a step, and reports whether its session then has the lock.
 func (m *model) exchange(s *state, session, k int, step step) bool {
-	key, p := &s.keys[k], step.part
-	if held := key.lock; p.grant != 0 && int(held.session) == session && (held.grant == p.grant || held.grant != 0 && m.off == partNamesGrant) {
-		for _, v := range p.versions {
-			if v.at != 0 {
-				m.store(s, k, v)
-			}
-		}
-		if p.record.at != 0 {
-			key.record = p.record
-		}
-		if key.lock = (lock{}); p.versions[0].at != 0 && m.off != unlockRaisesClosedAnew {
-			s.raise(k, key.closed+1)
-		}
-		if p.versions[0].at != 0 || m.off != readRaisesClosed {
-			s.raise(k, p.through)
-		}
-	}
-	switch {
+	key := &s.keys[k]
+	m.unlock(s, session, k, step.part)
+	switch own := &key.locks[session]; {
 	case !step.locks:
 		return false
-	case key.lock.grant != 0 && (m.off != lockExcludes || int(key.lock.session) == session):
-		return int(key.lock.session) == session
-	case key.fenced:
+	case own.grant != 0:
+		if own.adds && step.asks.adds && m.off == repeatedLockChangesNothing {
+			own.escrow = m.allow(s, session, k, step.asks)
+		}
+		return own.adds == step.asks.adds || m.off == ownLockOfOtherKindIsBusy
+	case key.fenced, slices.ContainsFunc(key.locks[:], func(l lock) bool { return m.excludes(l, step.asks) }):
 		return false
 	}
 	grant := key.closed + 1
 	for i := 0; i < len(s.rangeOf(k)) && !s.rangeIsLocked(k); i++ {
 		s.rangeOf(k)[i].since = grant
 	}
-	if key.lock = (lock{int8(session), grant}); m.off != grantRaisesClosed {
+	if key.locks[session] = (lock{grant, m.allow(s, session, k, step.asks), key.locked()}); m.off != grantRaisesClosed {
 		s.raise(k, grant)
 	}
 	return true
+}
+
+func (m *model) unlock(s *state, session, k int, p part) {
+	key := &s.keys[k]
+	if held := key.locks[session]; p.grant == 0 || held.grant == 0 || held.grant != p.grant && m.off != partNamesGrant {
+		return
+	}
+	for _, v := range p.versions {
+		if v.at != 0 && p.adds {
+			m.deferAdd(key, v, p.grant)
+		} else if v.at != 0 {
+			m.store(s, k, v)
+		}
+	}
+	if p.record.at != 0 {
+		key.record = p.record
+	}
+	if key.locks[session] = (lock{}); p.through != 0 || m.off != bareUnlockFolds {
+		m.fold(s, k)
+	}
+	if p.adds && m.off == deferredAddRaisesClosed {
+		return
+	}
+	if p.versions[0].at != 0 && m.off != unlockRaisesClosedAnew {
+		s.raise(k, key.closed+1)
+	}
+	if p.versions[0].at != 0 || m.off != readRaisesClosed {
+		s.raise(k, p.through)
+	}
 }
 
 func (m *model) store(s *state, k int, v version) {
 	if v.at <= s.truth.resolved[k] {
 		m.fail("a version lands at or below a resolved timestamp")
 	}
+	m.checkFloor(k, s.keys[k].present(), v.value)
 	for i, old := range s.keys[k].versions {
 		if old.at == 0 {
 			s.keys[k].versions[i] = v
@@ -97,29 +117,17 @@ func (m *model) leaders(s *state) {
 			m.move(s, "a leader unlocks key", func(s *state) { s.recoveries[k] = stray{}; m.arrive(s, c) }, k)
 			continue
 		}
-		session := int(key.lock.session)
-		live := s.homes[session].open && !s.coordinators[session].lost
-		if key.lock.grant == 0 || live && s.budget.suspicions == 0 {
-			continue
+		for session, l := range key.locks {
+			if l.grant != 0 && !s.cutOff(session) {
+				m.end(s, session, k)
+			}
 		}
-		m.move(s, "a leader ends the session that has key", func(s *state) {
-			if live {
-				s.budget.suspicions--
-			}
-			p := part{grant: key.lock.grant}
-			for _, b := range s.homes[session].kept {
-				if b[k].grant == p.grant && m.off != endGivesKeptParts {
-					p = b[k]
-				}
-			}
-			s.homes[session].open, s.recoveries[k] = false, stray{what: strayStep, session: int8(session), key: int8(k), step: step{part: p}}
-		}, k)
 	}
 	for session, h := range s.homes {
 		owed := false
 		for _, b := range h.kept {
 			for k, p := range b {
-				owed = owed || p.grant != 0 && s.keys[k].lock == lock{int8(session), p.grant}
+				owed = owed || p.grant != 0 && s.keys[k].locks[session].grant == p.grant
 			}
 		}
 		if !h.open && h.kept != [nBatches][nKeys]part{} && (!owed || m.off == forgetOnceApplied) {
@@ -128,8 +136,30 @@ func (m *model) leaders(s *state) {
 	}
 }
 
+func (m *model) end(s *state, session, k int) {
+	live := s.homes[session].open && !s.coordinators[session].lost
+	if live && s.budget.suspicions == 0 {
+		return
+	}
+	m.move(s, "a leader ends the session that has key", func(s *state) {
+		if live {
+			s.budget.suspicions--
+		}
+		p := part{grant: s.keys[k].locks[session].grant}
+		for _, b := range s.homes[session].kept {
+			if b[k].grant == p.grant && m.off != endGivesKeptParts {
+				p = b[k]
+			}
+		}
+		s.homes[session].open, s.recoveries[k] = false, stray{what: strayStep, session: int8(session), key: int8(k), step: step{part: p}}
+	}, session, k)
+}
+
 func (m *model) reshape(s *state) {
-	for k := 0; k < nKeys && s.budget.leaps > 0; k++ {
+	if s.budget.losses > 0 {
+		m.move(s, "the home of session 0 is lost", func(s *state) { s.budget.losses, s.homeLost = 0, true })
+	}
+	for k := 0; k < nPaired && s.budget.leaps > 0; k++ {
 		m.move(s, "an empty entry raises the range of key", func(s *state) { s.budget.leaps--; s.raise(k, s.keys[k].closed+2) }, k)
 	}
 	if s.budget.reshapes == 0 {
@@ -143,7 +173,9 @@ func (m *model) reshape(s *state) {
 			s.keys[1].closed = s.keys[0].closed
 		}
 		if m.off == locksGoWithKeys {
-			s.keys[1].lock = lock{}
+			s.keys[1].locks = [nSessions]lock{}
+		} else if m.off == deferredAddsGoWithKeys {
+			s.keys[1].deferred = [nVersions]version{}
 		}
 		s.keys[1].since, s.keys[0].fenced, s.keys[1].fenced = s.keys[0].since, false, false
 		for i, c := range m.calls {
