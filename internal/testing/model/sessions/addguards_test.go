@@ -63,8 +63,8 @@ var addScenarios = []scenario{
 	{name: "adds across a merge", opening: one, closed: [nKeys]int8{3}, calls: inTurn(pay, [nKeys]use{unused, gives}), budget: budget{suspicions: 1, reshapes: 2}},
 	{name: "a repeat of adds", opening: [nKeys]int8{2}, calls: []call{{uses: payOnce, named: true}, {uses: payOnce, named: true, session: 1}}, budget: budget{suspicions: 1}},
 	{name: "a house and gets", opening: [nKeys]int8{1, 1}, closed: apart, calls: append(inTurn(pay, [nKeys]use{unused, takes, gives}), getFirst, getSecond, call{kind: plainWrite, uses: [nKeys]use{2: writes}})},
-	{name: "rival payers with faults", opening: one, calls: inTurn(pay, payBack), budget: budget{leaderChanges: 1, suspicions: 1}},
+	{name: "rival payers with faults", long: true, opening: one, calls: inTurn(pay, payBack), budget: budget{leaderChanges: 1, suspicions: 1}},
 	{name: "rival payers and a fast clock", opening: one, calls: inTurn(pay, payBack), budget: budget{yields: 1, leaps: 1}},
-	{name: "a house and an audit", opening: [nKeys]int8{1, 0, 1}, closed: [nKeys]int8{2: 3}, calls: inTurn(pay, payFee, [nKeys]use{reads, reads, reads})},
+	{name: "a house and an audit", long: true, opening: [nKeys]int8{1, 0, 1}, closed: [nKeys]int8{2: 3}, calls: inTurn(pay, payFee, [nKeys]use{reads, reads, reads})},
 	{name: "adds and a fenced scan", opening: one, calls: append(inTurn(pay, [nKeys]use{unused, gives}), call{kind: fencedScan, uses: audit})},
 }

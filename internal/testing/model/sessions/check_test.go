@@ -18,6 +18,10 @@ func (m *model) takeEffect(s *state, i int) {
 		t.record, t.first = record{p.at, p.seen}, int8(i)
 	}
 	next := t.now()
+	if p.line != c.lineFor(next[0], p.at) {
+		m.fail("a line is not where its sequence number or its commit time puts it")
+	}
+	c.uses = c.choosing(p.line)
 	declined := false
 	for k, u := range c.uses {
 		declined = declined || u.floored() && m.balance(k, next[k]) < 1
@@ -69,6 +73,13 @@ func (m *model) answer(s *state, i int) {
 		}
 	}
 	*p = progress{phase: answered}
+}
+
+// deny tells a caller that nothing has changed.
+func (m *model) deny(s *state, i int) {
+	if s.truth.applied[i] {
+		m.fail("a call that has committed is said to have failed")
+	}
 }
 
 func (m *model) readAt(s *state, i int, ts int8) {
@@ -195,7 +206,8 @@ func (m *model) move(s *state, what string, do func(*state), args ...int) {
 	}
 }
 
-// search goes breadth first, and returns the schedule that breaks a check, or "".
+// search returns the schedule that breaks a check, or "". It goes breadth first to find the shortest, but a long
+// one goes depth first to save memory.
 func (m *model) search() string {
 	first := &state{joined: m.joined, budget: m.budget}
 	for k := range first.keys {
@@ -203,7 +215,11 @@ func (m *model) search() string {
 	}
 	m.seed, m.seen, m.queue = maphash.MakeSeed(), map[uint64]bool{}, []*node{{state: first}}
 	for len(m.queue) > 0 && m.broken == "" {
-		m.from, m.queue[0], m.queue, m.moves = m.queue[0], nil, m.queue[1:], 0
+		if last := len(m.queue) - 1; m.long && m.off == "" {
+			m.from, m.queue[last], m.queue, m.moves = m.queue[last], nil, m.queue[:last], 0
+		} else {
+			m.from, m.queue[0], m.queue, m.moves = m.queue[0], nil, m.queue[1:], 0
+		}
 		s := m.from.state
 		m.from.state = nil
 		if m.expand(s); m.moves == 0 && m.anyWaits(s) {

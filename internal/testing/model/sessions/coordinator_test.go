@@ -15,7 +15,7 @@ func (m *model) coordinate(s *state, session int) {
 			busy = true
 			for k, u := range c.uses {
 				repeats := c.named && co.slots[c.idKey()].record.at != 0
-				if u != unused && p.phase == waiting && (p.obstacle == 0 || int(p.obstacle) == k+1) && !(repeats && u.quiet()) {
+				if u != unused && p.phase == waiting && (p.obstacle == 0 || int(p.obstacle) == k+1) && !(repeats && u.quiet()) && !m.leavesOut(co, c, k) {
 					wanted[k] = append(wanted[k], u)
 				}
 			}
@@ -26,17 +26,20 @@ func (m *model) coordinate(s *state, session int) {
 	}
 	switch {
 	case !busy, !s.homes[session].opened && s.cutOff(session):
+		return
 	case !s.homes[session].opened:
 		m.deliver(s, stray{what: strayOpen, session: int8(session)}, "session opens", func(s *state) { s.homes[session] = home{opened: true, open: true} })
-	default:
-		for k := range nKeys {
-			if co.lost {
-				wanted[k] = nil
-			}
-			m.stepFor(s, session, k, wanted[k])
+		if m.off != openBeforeLock {
+			return
 		}
-		m.closeBatch(s, session)
 	}
+	for k := range nKeys {
+		if co.lost {
+			wanted[k] = nil
+		}
+		m.stepFor(s, session, k, wanted[k])
+	}
+	m.closeBatch(s, session)
 }
 
 // deliver makes a move, and makes it again with a copy of its command left on the way.
@@ -70,7 +73,7 @@ func (m *model) advance(s *state, session, i int) {
 			later = later && (older == 0 || older >= first.at || m.off == repeatAsksTheRanges)
 			continue
 		}
-		granted, later = granted && l.grant != 0 && m.covers(l, k, u), later && (!u.changes() || l.grant > first.at)
+		granted, later = granted && (m.leavesOut(co, c, k) || l.grant != 0 && m.covers(l, k, u)), later && (!u.changes() || l.grant > first.at)
 	}
 	switch {
 	case p.phase == committed && (applied || m.off == answerAfterUnlocks), p.phase == ran && !c.changes() && m.off == readsCommitToo:
@@ -87,11 +90,16 @@ func (m *model) advance(s *state, session, i int) {
 
 func (m *model) run(s *state, session, i int) {
 	co, c, p := &s.coordinators[session], m.calls[i], &s.calls[i]
+	at := m.timestamp(co, c)
+	chosen := c.lineFor(co.slots[0].value, at)
+	if chosen != 0 && co.slots[chosen].grant == 0 && m.off != lineIsLocked && m.off != wrongGuessWidens {
+		co.exact[chosen] = true
+		return
+	}
+	p.at, p.line, c.uses = at, chosen, c.choosing(chosen)
 	for k, u := range c.uses {
 		if l := co.slots[k]; u != unused {
-			if p.seen[k] = l.value; p.at == 0 || m.off != timestampAboveAllKeys {
-				p.at = max(p.at, l.grant+1, l.last+1)
-			}
+			p.seen[k] = l.value
 			if l.adds {
 				p.seen[k], p.addLocks[k] = value{}, l.grant
 				p.declined = p.declined || u.floored() && m.off == shortIsNoDecline && !m.fits(&l, k)
@@ -113,12 +121,26 @@ func (m *model) run(s *state, session, i int) {
 			}
 			*firstZero(part.versions[:]) = v
 		}
-		if c.named && k == c.idKey() {
+		if c.named && k == c.idKey() && !(p.declined && m.off == declinesAreRecorded) {
 			l.record = record{p.at, p.seen}
 			part.record = l.record
 		}
 	}
 	p.phase, p.batch, *firstZero(co.batch.calls[:]) = ran, co.batch.number, int8(i+1)
+}
+
+// timestamp is above every grant, and above each key's last use. Adds under an add lock may share one (R29).
+func (m *model) timestamp(co *coordinator, c call) (at int8) {
+	for k, u := range c.uses {
+		l := &co.slots[k]
+		if u == unused || at != 0 && m.off == timestampAboveAllKeys || u == line && m.off == timestampAboveLines {
+			continue
+		}
+		if at = max(at, l.grant+1, l.last); !l.adds && m.off != onlyAddsShare {
+			at = max(at, l.last+1)
+		}
+	}
+	return at
 }
 
 func firstZero[T comparable](list []T) *T {
@@ -157,6 +179,11 @@ func (m *model) closeBatch(s *state, session int) {
 	m.deliver(s, stray{what: strayCommit, session: int8(session), batch: b}, "the Commit arrives", func(s *state) {
 		co := &s.coordinators[session]
 		if !m.commit(s, session, b) {
+			for _, i := range b.calls {
+				if i != 0 && m.off == refusalIsUnknown {
+					m.deny(s, int(i-1))
+				}
+			}
 			m.lose(co)
 			return
 		}
@@ -220,6 +247,13 @@ func (m *model) stepFor(s *state, session, k int, wanted []use) {
 	}
 	if stray := own.grant != 0 && l.grant == 0 && !l.step.any(); stray && !co.lost {
 		m.move(s, "a reminder has a lock given up", func(s *state) { s.coordinators[session].slots[k].step = givingUp(own.grant) }, session, k)
+	}
+	if bare := step.part.grant != 0 && step.part.through == 0; bare && step.locks && s.stray.what == 0 && m.off == oneStepForKey {
+		overtaken := *s
+		overtaken.stray = stray{what: strayStep, session: int8(session), key: int8(k), step: l.step}
+		step.part = part{}
+		m.send(&overtaken, session, k, step)
+		return
 	}
 	if m.send(s, session, k, step); step.asks.adds && s.budget.exclusives > 0 {
 		spent := *s

@@ -47,6 +47,22 @@ var (
 	refusedStandsBack          = newGuard("a transaction that is refused gives up its other locks", "two batches and a fenced scan")
 	mergeTakesClosed           = newGuard("a merge takes the later closed timestamp", "a transfer with every fault")
 	locksGoWithKeys            = newGuard("locks go with their keys", "a transfer with every fault")
+	openBeforeLock             = newGuard("a session opens before it locks", "a transfer with every fault")
+	onlyAddsShare              = newGuard("only adds share a timestamp", "hot keys")
+	unknownSessionCannotCommit = newGuard("a session that its home does not know cannot commit", "a transfer with every fault")
+	partNeedsLock              = newGuard("a part needs a lock", "a transfer with every fault")
+	writeRaisesClosed          = newGuard("a part that wrote raises the closed timestamp to its own", "a busy key")
+	oneStepForKey              = newGuard("a key has one step under way", "one payment")
+	stepIsAnsweredByKey        = newGuard("a step is answered key by key", "a transfer with every fault")
+	endUnlocksOnlyKeysAsked    = newGuard("an End unlocks only the keys that were asked about", "a transfer with every fault")
+	refusalIsUnknown           = newGuard("a refused Commit has an unknown outcome", "a transfer with every fault")
+	declinesAreRecorded        = newGuard("a decline is recorded", "a decline and a deposit")
+	splitCarriesLocks          = newGuard("a split carries locks", "a transfer with every fault")
+	splitCarriesSessions       = newGuard("a split carries sessions", "a transfer with every fault")
+	mergeCarriesLocks          = newGuard("a merge carries locks", "a transfer with every fault")
+	mergeCarriesSessions       = newGuard("a merge carries sessions", "a transfer with every fault")
+	snapshotCarriesLocks       = newGuard("a snapshot carries locks", "a transfer with every fault")
+	snapshotCarriesSessions    = newGuard("a snapshot carries sessions", "a transfer with every fault")
 )
 
 var (
@@ -59,7 +75,7 @@ var (
 
 var long = flag.Bool("long", false, "search the long scenarios too")
 
-var scenarios = slices.Concat(exclusiveScenarios, addScenarios)
+var scenarios = slices.Concat(exclusiveScenarios, ledgerScenarios, addScenarios, lineScenarios)
 
 var exclusiveScenarios = []scenario{
 	{name: "a transfer with every fault", closed: apart, calls: []call{{uses: both}}, budget: budget{leaderChanges: 2, suspicions: 1, reshapes: 2}},
@@ -75,6 +91,34 @@ var exclusiveScenarios = []scenario{
 	{name: "a repeat in one session", closed: apart, calls: []call{{uses: both, named: true}, {uses: both, named: true}}, budget: budget{leaderChanges: 1, suspicions: 1}},
 	{name: "a repeat at another node", calls: []call{{uses: both, named: true}, {uses: both, named: true, session: 1}}, budget: budget{suspicions: 1}},
 	{name: "two batches and a fenced scan", calls: []call{{uses: both}, {uses: both}, {kind: fencedScan, uses: audit}}},
+}
+
+var (
+	forth, back = [nKeys]use{debits, writes}, [nKeys]use{writes, debits}
+	onward      = [nKeys]use{unused, debits, writes}
+	payment     = call{uses: [nKeys]use{debits, writes, writes}, named: true}
+	fee         = call{uses: [nKeys]use{debits, unused, writes}, named: true}
+	getThird    = call{kind: currentRead, uses: [nKeys]use{2: reads}}
+)
+
+func (c call) in(session int) call { c.session = session; return c }
+
+// ledgerScenarios have exclusive locks too, with floors and a third key.
+var ledgerScenarios = []scenario{
+	{name: "one payment", opening: one, closed: apart, calls: []call{payment}, budget: budget{leaderChanges: 1, suspicions: 1, yields: 1}},
+	{name: "a transfer and a write, reshaped", long: true, opening: one, closed: apart, calls: []call{{uses: forth}, {kind: plainWrite, uses: second}}, budget: budget{leaderChanges: 1, suspicions: 1, reshapes: 2}},
+	{name: "an audit with faults", long: true, closed: apart, calls: []call{{uses: audit}, {kind: plainWrite, uses: first}, {kind: plainWrite, uses: second}}, budget: budget{leaderChanges: 1, suspicions: 1, yields: 1}},
+	{name: "hot keys", opening: one, calls: []call{{uses: forth}, {uses: forth}, {uses: back}}, budget: budget{suspicions: 1}},
+	{name: "a decline and a deposit", long: true, calls: []call{fee, fee.in(1), {kind: plainWrite, uses: first}}, budget: budget{suspicions: 2}},
+	{name: "a locked house and gets", long: true, opening: one, calls: []call{{uses: forth}, {uses: onward}, getFirst, getThird}, budget: budget{suspicions: 1}},
+	{name: "three gets", long: true, opening: [nKeys]int8{2}, calls: []call{{uses: forth}, {uses: forth}, getFirst, getSecond, getFirst}, budget: budget{suspicions: 1}},
+	{name: "a payment with every fault", long: true, opening: one, joined: true, calls: []call{payment}, budget: budget{leaderChanges: 1, suspicions: 1, reshapes: 2, leaps: 1}},
+	{name: "a house and copies", long: true, opening: one, calls: []call{{uses: forth}, {uses: onward}}, budget: budget{leaderChanges: 2, suspicions: 1, reshapes: 1}},
+	{name: "a payment repeated in one session", long: true, opening: [nKeys]int8{2}, calls: []call{payment, payment}, budget: budget{leaderChanges: 1, suspicions: 1, leaps: 1}},
+	{name: "rivals", long: true, opening: one, calls: inTurn(forth, back), budget: budget{leaderChanges: 1, suspicions: 2, yields: 1, reshapes: 1}},
+	{name: "rivals and an audit", long: true, opening: one, calls: append(inTurn(forth, onward), call{uses: [nKeys]use{reads, unused, reads}}), budget: budget{suspicions: 2}},
+	{name: "a payment repeated at another node", long: true, opening: [nKeys]int8{2}, calls: []call{payment, payment.in(1)}, budget: budget{leaderChanges: 1, suspicions: 2}},
+	{name: "a fee repeated and reshaped", long: true, opening: [nKeys]int8{2}, joined: true, calls: []call{fee, fee.in(1)}, budget: budget{leaderChanges: 1, suspicions: 1, reshapes: 2}},
 }
 
 func TestEveryStateKeepsThePromises(t *testing.T) {

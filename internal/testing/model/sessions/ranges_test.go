@@ -31,7 +31,7 @@ func (m *model) exchange(s *state, session, k int, step step) bool {
 
 func (m *model) unlock(s *state, session, k int, p part) {
 	key := &s.keys[k]
-	if held := key.locks[session]; p.grant == 0 || held.grant == 0 || held.grant != p.grant && m.off != partNamesGrant {
+	if held := key.locks[session]; p.grant == 0 || held.grant == 0 && m.off != partNeedsLock || held.grant != 0 && held.grant != p.grant && m.off != partNamesGrant {
 		return
 	}
 	for _, v := range p.versions {
@@ -53,7 +53,7 @@ func (m *model) unlock(s *state, session, k int, p part) {
 	if p.versions[0].at != 0 && m.off != unlockRaisesClosedAnew {
 		s.raise(k, key.closed+1)
 	}
-	if p.versions[0].at != 0 || m.off != readRaisesClosed {
+	if wrote := p.versions[0].at != 0; wrote && m.off != writeRaisesClosed || !wrote && m.off != readRaisesClosed {
 		s.raise(k, p.through)
 	}
 }
@@ -79,7 +79,7 @@ func (m *model) commit(s *state, session int, b batch) bool {
 	h := &s.homes[session]
 	if h.kept[b.number] != [nKeys]part{} {
 		return true
-	} else if !h.open && m.off != onlyOpenSessionsCommit {
+	} else if forgotten := h.kept == ([nBatches][nKeys]part{}); !h.open && m.off != onlyOpenSessionsCommit && !(forgotten && m.off == unknownSessionCannotCommit) {
 		return false
 	}
 	for n := range h.kept {
@@ -91,6 +91,12 @@ func (m *model) commit(s *state, session int, b batch) bool {
 	for _, i := range b.calls {
 		if i != 0 && !s.truth.applied[i-1] {
 			m.takeEffect(s, int(i-1))
+		}
+	}
+	for k, p := range b.parts {
+		if v := p.versions[0]; v.at != 0 && p.grant == 0 && m.off == lineIsLocked {
+			m.store(s, k, v)
+			s.raise(k, v.at)
 		}
 	}
 	return true
@@ -114,7 +120,13 @@ func (m *model) leaders(s *state) {
 	}
 	for k, key := range s.keys {
 		if c := s.recoveries[k]; c.what != 0 {
-			m.move(s, "a leader unlocks key", func(s *state) { s.recoveries[k] = stray{}; m.arrive(s, c) }, k)
+			m.move(s, "a leader unlocks key", func(s *state) {
+				s.recoveries[k] = stray{}
+				m.arrive(s, c)
+				for j := 0; j < len(s.rangeOf(k)) && m.off == endUnlocksOnlyKeysAsked; j++ {
+					s.rangeOf(k)[j].locks[c.session] = lock{}
+				}
+			}, k)
 			continue
 		}
 		for session, l := range key.locks {
@@ -155,6 +167,18 @@ func (m *model) end(s *state, session, k int) {
 	}, session, k)
 }
 
+// handOver gives key 1 and the home of session 0 to another replica. That changes nothing unless it leaves something behind.
+func (m *model) handOver(s *state, locks, sessions guard) {
+	switch m.off {
+	case locks, locksGoWithKeys:
+		s.keys[1].locks = [nSessions]lock{}
+	case sessions:
+		s.homes[0] = home{opened: s.homes[0].opened}
+	case deferredAddsGoWithKeys:
+		s.keys[1].deferred = [nVersions]version{}
+	}
+}
+
 func (m *model) reshape(s *state) {
 	if s.budget.losses > 0 {
 		m.move(s, "the home of session 0 is lost", func(s *state) { s.budget.losses, s.homeLost = 0, true })
@@ -165,6 +189,9 @@ func (m *model) reshape(s *state) {
 	if s.budget.reshapes == 0 {
 		return
 	}
+	if m.off == snapshotCarriesLocks || m.off == snapshotCarriesSessions {
+		m.move(s, "a replica takes a snapshot, and leads", func(s *state) { m.handOver(s, snapshotCarriesLocks, snapshotCarriesSessions) })
+	}
 	m.move(s, "the keys split or merge", func(s *state) {
 		s.budget.reshapes--
 		if s.joined = !s.joined; s.joined && m.off != mergeTakesClosed {
@@ -172,10 +199,13 @@ func (m *model) reshape(s *state) {
 		} else if s.joined {
 			s.keys[1].closed = s.keys[0].closed
 		}
-		if m.off == locksGoWithKeys {
-			s.keys[1].locks = [nSessions]lock{}
-		} else if m.off == deferredAddsGoWithKeys {
-			s.keys[1].deferred = [nVersions]version{}
+		if s.joined {
+			m.handOver(s, mergeCarriesLocks, mergeCarriesSessions)
+		} else {
+			m.handOver(s, splitCarriesLocks, splitCarriesSessions)
+		}
+		for session := 0; session < nSessions && !s.joined && m.off == stepIsAnsweredByKey; session++ {
+			s.coordinators[session].slots[1].step = step{} // the left half skips the key, and reports the whole step done
 		}
 		s.keys[1].since, s.keys[0].fenced, s.keys[1].fenced = s.keys[0].since, false, false
 		for i, c := range m.calls {

@@ -39,6 +39,8 @@ const (
 	// writes adds 1, and debits takes 1 with a floor of 0. Both return the value.
 	writes
 	debits
+	// line marks the keys among which a put chooses as it runs. It changes only one of them.
+	line
 	// The quiet uses return nothing. Only takes has a floor, which is 0.
 	takes
 	gives
@@ -71,6 +73,8 @@ type call struct {
 	session int
 	// named calls have the same request ID, whose record is at their last key.
 	named bool
+	// A line is chosen by key 0's sequence number, or else by the commit time. A call that guesses begins by locking only the last line.
+	byTime, guesses bool
 }
 
 func (c call) idKey() (last int) {
@@ -185,7 +189,7 @@ type coordinator struct {
 	batch            batch
 	// owed is the batch whose part each key's step has, counted from 1.
 	owed [nKeys]int8
-	// exact is set once an add lock has proved too small, and the key is then locked exclusively.
+	// exact is set once an add lock or a guess has proved too small, and the key is then locked exclusively.
 	exact [nKeys]bool
 }
 
@@ -219,6 +223,8 @@ type progress struct {
 	at, batch, obstacle int8
 	seen                values
 	declined            bool
+	// line is the key that its put has chosen.
+	line int8
 	// addLocks has the grant of each add lock that it ran under.
 	addLocks [nKeys]int8
 	// A read has found a closed timestamp in each range. A scan has visited and sealed so many keys.
