@@ -78,11 +78,12 @@ SIM ?= -seeds 1000
 sim:
 	go run -tags invariants ./cmd/seam-sim $(SIM)
 
-# The long searches of the model of returning disks and witnessed reads: about 40 minutes on three cores.
+# The long searches of the models. That of returning disks and witnessed reads takes about 40 minutes on three cores.
 model:
 	go test -count=1 -timeout 0 -v ./internal/testing/model/recovery -long -walks 20000
 	go test -count=1 -timeout 0 -v ./internal/testing/model/farewell -long
 	go test -count=1 -timeout 0 -v ./internal/testing/model/links -sends 3 -faults 2
+	go test -count=1 -timeout 0 -v ./internal/testing/model/sessions -long
 
 # Takes out each guard of the rules in turn, in a copy of the last commit, and
 # requires a test to fail. For a few: make mutants MUTANTS="-only R8". The mutants'

@@ -80,3 +80,4 @@ Asking what became of an ID locks no other key, and tells only what its record s
 
 `internal/testing/model/sessions` searches about 900,000 states in 13 scenarios, and each of its 27 guards is shown to be needed. It has two keys, so a span's pieces,
 shared versions, snapshots, restores, expiry and old folders are left to the tests of the real code. It shows that nothing deadlocks, but not that nobody starves.
+It has since been extended for [add locks](add-locks.md#the-model).
