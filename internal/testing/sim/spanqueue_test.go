@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +60,9 @@ func TestNobodyIsAnsweredForAPartThatNeverApplied(t *testing.T) {
 	}
 	if r := co.TransactUnjudged(archive, time.Minute, nil).Wait(); r.Error.GetCode() != seampb.Error_FORGOTTEN || c.Err() != nil {
 		t.Errorf("its repeat got %v (%v)", r, c.Err())
+	}
+	if !strings.Contains(c.Status(), "in_doubt") {
+		t.Errorf("no range is in doubt:\n%s", c.Status())
 	}
 }
 

@@ -214,16 +214,21 @@ func TestDivergedReplicaIsOverwrittenOnlyOnceItHasKeptACopy(t *testing.T) {
 	}
 }
 
-// The wrong digest comes last, so the verdict is the first that the log has of a difference.
+// The wrong digest comes last, so the verdict is the first that the log has of a difference. A later leader knows of nothing else.
 func TestVerdictThatIsOnlyLoggedHoldsBackASnapshot(t *testing.T) {
 	t.Parallel()
-	config := Config()
-	config.Settings.LogMaxEntries, config.Settings.RangeCheckEvery = 8, 2*time.Second
-	s := start(t, config)
-	do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt C a", "hold late ^C>A r1 control.*digest_answer", "until-held late", "run 1s")
-	do(t, s, "drop behind ^A>C r1 Msg", "fill b e 10", "run 2s", "hold acks ^B>A r1 MsgAppResp", "release late", "run 100ms", "release behind")
-	if awaitSecondSnapshotOnC(t, s); len(s.Nodes[2].Kept()) == 0 {
-		t.Errorf("C was overwritten, and has no copy:\n%s", s.Status())
+	for leader, steps := range map[string][]string{"A": nil, "B": {
+		"drop refusals ^C>B r1 MsgAppResp", "drop back ^A>B r1 MsgAppResp", "crash A kill", "run 3s", "start A", "run 1s", "release refusals",
+	}} {
+		config := Config()
+		config.Settings.LogMaxEntries, config.Settings.RangeCheckEvery = 8, 2*time.Second
+		s := start(t, config)
+		do(t, s, "put a 1", "transfer a A", "run 10s", "corrupt C a", "hold late ^C>A r1 control.*digest_answer", "until-held late", "run 1s")
+		do(t, s, "drop behind ^A>C r1 Msg", "fill b e 10", "run 2s", "hold acks ^B>A r1 MsgAppResp", "release late", "run 100ms")
+		do(t, s, append(steps, "release behind")...)
+		if awaitSecondSnapshotOnC(t, s); len(s.Nodes[2].Kept()) == 0 {
+			t.Errorf("C was overwritten by %s, and has no copy:\n%s", leader, s.Status())
+		}
 	}
 }
 
