@@ -314,11 +314,20 @@ func (f *fake) write(r *fakeRange, w *seampb.Write) *seampb.Response {
 	return &seampb.Response{Timestamp: f.clock, Resume: resume}
 }
 
+func (f *fake) writtenSince(span keys.Span, timestamp int64) bool {
+	for key, versions := range f.versions {
+		if span.Contains([]byte(key)) && versions[len(versions)-1].Modified > timestamp {
+			return true
+		}
+	}
+	return false
+}
+
 // fakeChunk is the most items in one response.
 const fakeChunk = 7
 
 func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
-	resp := &seampb.Response{Timestamp: r.last}
+	resp := &seampb.Response{Timestamp: max(r.last, read.NotBefore)}
 	if read.Mode == seampb.Read_AT || read.IfUnchanged {
 		resp.Timestamp = read.Timestamp
 	}
@@ -341,9 +350,10 @@ func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
 		if resp.Whole {
 			delete(f.fences, read.Fix.Fence)
 		}
-		for key, versions := range f.versions {
-			resp.Changed = resp.Changed || span.Contains([]byte(key)) && versions[len(versions)-1].Modified > read.Fix.Since
-		}
+		resp.Changed = f.writtenSince(span, read.Fix.Since)
+	}
+	if read.IfUnchanged {
+		resp.Changed = f.writtenSince(span, read.Timestamp)
 	}
 	if read.Shape == seampb.Read_BOUNDS {
 		return resp
