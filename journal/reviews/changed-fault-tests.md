@@ -1763,7 +1763,7 @@ The same reader read these as they landed.
 
 ## Request IDs over HTTP, and the kind of a question
 
-These await a second reader.
+[The verdicts](#the-second-reading-for-release-04) are below.
 
 | test | change | reason |
 | --- | --- | --- |
@@ -1775,7 +1775,7 @@ These await a second reader.
 
 ## Cluster version 4, and the end of 0.2 as a peer
 
-These await a second reader. [The decision](../decisions/dropping-a-release.md) has the reasons.
+[The verdicts](#the-second-reading-for-release-04) are below. [The decision](../decisions/dropping-a-release.md) has the reasons.
 
 | test | change | reason |
 | --- | --- | --- |
@@ -1794,7 +1794,7 @@ These await a second reader. [The decision](../decisions/dropping-a-release.md) 
 
 ## Salvage, expiry and differences
 
-No second reader has seen these yet.
+[The verdicts](#the-second-reading-for-release-04) are below.
 
 | test | change | why |
 | --- | --- | --- |
@@ -1804,7 +1804,7 @@ No second reader has seen these yet.
 
 ## Leaders of lagging and slow stores
 
-These await a second reader.
+[The verdicts](#the-second-reading-for-release-04) are below.
 
 | test | change | reason |
 | --- | --- | --- |
@@ -1819,7 +1819,7 @@ Each is now a sentence in [the fault model](../../docs/guarantees.md#outside-the
 
 ## Rounds are run only by workers
 
-No second reader has seen these yet. [The decision](../decisions/scheduling-rounds.md#lending-goes) has the reasons.
+[The verdicts](#the-second-reading-for-release-04) are below. [The decision](../decisions/scheduling-rounds.md#lending-goes) has the reasons.
 
 | test | change | why |
 | --- | --- | --- |
@@ -1828,3 +1828,44 @@ No second reader has seen these yet. [The decision](../decisions/scheduling-roun
 | The scenarios that delay threads | `seekBuffers` is named in its new file. The aim at replication also has `schedule.go` and `logwrite.go`. | Code that was aimed at has moved there. |
 | `TestBusyFollowerAppliesLateUnlessSomebodyWaits`, and the test of bad pages that lists garbage | They reach the same state by its new names. | The types were cut. |
 | The build with delayed threads | It also hooks `txn`, `cluster` and `membership/quarantine`. | They had moved out of `kv`, and lost their hooks. `TestEveryAimNamesCodeThatExists` failed for the locks and the coordinator. |
+
+## The second reading for release 0.4
+
+A reader who wrote none of the changes above read the differences in the tests, transcripts, oracles and checkers since 0ef29376, and compared the lists of tests and of mutants.
+Seventeen names of tests and two mutants were gone. Each is accounted for above, but for `TestStormsAtTheNewestVersion`, which is now `TestStormsAtTheOldestVersion`. No test gained a skip.
+The reader made the repairs below, which nobody else has read.
+
+| test | verdict |
+| --- | --- |
+| `TestAnyRangeComesToItsPolicy` | **It was weaker, and is repaired.** [The bug](../bugs/held-at-three-is-not-spread.md) is fixed. A range that is held at three must have the best spread that three can have. The seed and the 50,000 cases are the same. |
+| The tests that ran at version 2, and now run at 4 | **They were weaker, though their text had not changed.** Three mutants survived for it, which the next table has. No storm now makes entries of version 2, though an upgraded log can hold them. Only unit tests and the saved folders apply those. |
+| The oracle, for a read with `if_unchanged` | **As strict.** No simulated caller sent one before. Its timestamp must be the one asked for, and its items are judged at it. Its `changed` is not judged alone, but the scan that rests on it is still judged as a current read. Half of the scans now try that way before they fence. |
+| `TestScansAreSnapshotsWhileRangesChange` | **It failed 8 runs of 60, and its fake node was wrong.** That ignored `not_before`, and `if_unchanged` on a span, on which small scans now rely. A real node honors both. With the fake mended it passed 300 of 300, with the same seeds and demands. |
+| `TestScansAskNoMoreThanTheyNeed` | **Looser by one request**, in one case of five. It is a budget and no fault test, and the seventh request is [a cost that was chosen](../decisions/small-reads.md). The other four are the same. |
+| `TestRollingUpgradeDuringAStorm` | **As strict, after a repair.** A folder that could not be read counted as checked, and no longer does. Until version 4 has a format, no test sends one across a real upgrade. |
+| `upgrade`, `upgrade-calm`, and the tests of archives | **Stricter**, since they run the real earlier program and more folders. |
+| The tests of lagging and slow stores | **As strict, for rules that were changed on purpose.** Each new threshold has a case on either side. The old cases, a leader that waits 10 ms and a wait of 5 ms against 1, now have the opposite outcome. |
+| Late apply, the stress tests, and the tests of `raftgroup` and `mvcc` | **As strict.** They use new names for the same state. |
+| The two tests of lending | **Nothing is lost.** The code that they tested is gone. |
+| The scenarios that delay threads | **Stricter** than after the folders moved, and aimed at the same code as before that. |
+| HTTP's request IDs, the questions about them, and the checkers of payments | **As strict.** `TestNoWriteOverHTTPAppliesTwice` is stricter than what it replaces. |
+| The comparison of inherited replicas, the salvage's records, and `TestNextByPolicy` | **As strict.** |
+| The eight expected failures that were deleted unfixed | **No run is weaker**, since none could fail one. Six demand what no program can do. `wrong-replica-serves` and `expired-gets-in-at-start` could be met, by comparing replicas at each read and by a lone node that admits nobody. Those two are limits that were chosen, and the fault model has both. |
+| `cmd/seam-test`, against the Makefile and `.ci/run` of 0ef29376 | **As strict.** It asks each program for its tests, fails one that gives no verdict, and repeats none. The race suite had `-short` before. The storms that overload get eight cores, and so their 4,096 clients. Two things differ: the expected failures are only compiled, and a node sees four or eight cores where it saw all, so it runs fewer threads. |
+
+### The mutants
+
+Of 1,079 mutants, 929 were run: 922 were caught, and 7 needed attention. Those judged by whole nodes or real processes were left out, and the run was stopped before its end.
+So not every judging test was also run with all the guards in.
+
+| mutant | what was wrong | what was done |
+| --- | --- | --- |
+| `R3 cut-alike` | Only an entry of version 2 is cut short, and the store's tests no longer make one. | `TestEveryReplicaCutsACostlyEntryOfAnEarlierVersionAtTheSameWrite` is new. |
+| `R26 lost-part-raises-doubt` | From version 3 on, a repeat's proof gives the same refusal. | Its test also requires the doubt. |
+| `R32 repeat-after-the-first` | The proof waits for the same part. | It is marked as spare. The script fails with both guards out. |
+| `R22 copy-before-a-logged-verdict` | A leader now keeps its difference until the verdict applies, which hid the guard. | Its test also has a later leader, which knows only the log. |
+| `R17 sealed` | It no longer compiled. | Its entry is mended. |
+| `R22 contradicted-leader-stops`, `R22 doubted-leader-answers-no-write` | They survive, and did at 0ef29376 too. A leader that knows of a difference is already silent, which may hide both. | **Open.** Each needs a test, or a proof that it is spare. |
+
+A first try at the later leader kept the old one down. The wrong replica was then not caught up within 10 s, with the guard or without, and the range committed nothing.
+That looks like the known issue `dispute-behind-reboot`, but was not traced. To see it, give that test's second case only the step `crash A kill`.
