@@ -63,12 +63,12 @@ In every state it now also checks each call against the balance at its Commit, t
 | scenarios | by default | states | more with `-long` | states |
 | --- | --- | --- | --- | --- |
 | exclusive locks, scans and spans | 13 | 836,333 | | |
-| exclusive locks, with floors and a third key | 2 | 50,917 | 12 | 14,381,040 in 8 |
-| add locks | 15 | 1,282,603 | 2 | 958,220 in 1 |
+| exclusive locks, with floors and a third key | 2 | 50,917 | 12 | 25,103,202 in 9 |
+| add locks | 15 | 1,282,603 | 2 | 26,648,911 in 2 |
 | [computed keys](computed-keys.md) | 3 | 287,077 | 1 | not known |
 
-The last column counts only the searches that were run to their end. These were not, and had broken no check when they were stopped:
-"a decline and a deposit", "a fee repeated and reshaped", "a house and an audit", "a payment repeated at another node", "lines from two sessions", "rivals".
+The last column counts only the searches that were run to their end. These were not, and had broken no check when they were stopped after seven minutes:
+"a fee repeated and reshaped", "a payment repeated at another node", "lines from two sessions", "rivals".
 
 It has 72 guards, and a check fails without each: 43 for exclusive locks, 24 for rules 1 to 7, two for receipts and three for computed keys. The default run took 23 CPU-seconds. `make model` runs the long ones.
 

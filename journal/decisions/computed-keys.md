@@ -35,7 +35,7 @@ A request's record must list the computed key, so that a repeat can return it an
 ## The model
 
 `lines_test.go` in `internal/testing/model/sessions` has an account, and a statement of two keys in two ranges. Its scenarios put lines beside a scan, a get, a plain write, a merge, a fast clock and changes of leader.
-[add-locks](add-locks.md#the-model) has their states. A check fails without the lock of rule 1, without the grants of rule 2, and without rule 3.
+[add-locks](add-locks.md#the-model) has their states. The one with two sessions was not searched to its end. A check fails without the lock of rule 1, without the grants of rule 2, and without rule 3.
 
 A span is modelled as a lock on each of its two keys. So it leaves out a piece that a split divides, a party's order within one piece, repeats, conditions on the computed key, and a counter that is deleted and starts its numbers again.
 That last case would overwrite old lines, so such a put should fail if its key exists. It is then a read of that key, which the lock covers.
