@@ -21,6 +21,9 @@ const (
 	// maxDelay is what a longer delay counts for. That may have been a pause,
 	// which says little about the next second.
 	maxDelay = 450 * time.Millisecond
+	// A pause that outlasts the timeout counts for nothing, unless the last ended under pausesApart before. Otherwise the
+	// next would be noticed later. The work that it held up has been seen to within pauseEchoes.
+	pausesApart, pauseEchoes = 2 * time.Second, 2 * Interval
 	// A peak loses one part in fadeTicks at each tick: half of it in about 3 s.
 	fadeTicks = 48
 )
@@ -31,11 +34,18 @@ type peak struct{ time.Duration }
 func (p *peak) raise(d time.Duration) { p.Duration = max(p.Duration, d) }
 func (p *peak) fade()                 { p.Duration -= (p.Duration + fadeTicks - 1) / fadeTicks }
 
-// NoteDelay records that work on this store had to wait for so long.
+// NoteDelay records that work on this store had to wait for so long. Call it before each Tick.
 func (t *Table) NoteDelay(d time.Duration) {
+	now := t.clock.source.Mono()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.delay.raise(min(d, maxDelay) - usualDelay)
+	if now-t.lastTick > timeout {
+		t.lonePause = t.resumedAt == 0 || t.lastTick > t.resumedAt+pausesApart
+		t.resumedAt = now
+	}
+	if !t.lonePause || now > t.resumedAt+pauseEchoes {
+		t.delay.raise(min(d, maxDelay) - usualDelay)
+	}
 }
 
 // Slack is how much longer than usual to wait for a store, which may be this one.

@@ -25,7 +25,9 @@ type stalls struct {
 // noteStall runs at each tick. It takes the time since the last, if this store was stopped or heard nobody in it.
 func (t *Table) noteStall(all []*peer, now, elapsed time.Duration) {
 	s := &t.verdict.stalls
-	if hurts := t.leading || t.verdict.Shed > 0 || s.pending > 0; hurts && (elapsed > stoppedAfter || cutOff(all, now)) {
+	// Word that it leads again comes late, so the first seconds after a probation count too.
+	suspect := t.verdict.until != 0 && now < t.verdict.until+firstProbation
+	if hurts := t.leading || suspect || s.pending > 0; hurts && (elapsed > stoppedAfter || cutOff(all, now)) {
 		if s.pending == 0 && elapsed <= stoppedAfter {
 			s.pending = busySilence // it took that long to notice
 		}

@@ -117,3 +117,21 @@ func TestOverworkedPeersRecallAStoreThatStalled(t *testing.T) {
 		t.Errorf("stores %v are avoided", avoided)
 	}
 }
+
+func TestOnlyPausesThatFollowEachOtherStretchTheTimeouts(t *testing.T) {
+	for gap, stretched := range map[time.Duration]bool{5 * time.Second: false, time.Second: true} {
+		w := leadingWorld()
+		for range 3 {
+			w.run(gap)
+			w.stop(3*time.Second, w.stores[0])
+			for range 2 { // the loop and then a worker find that they were held up
+				w.stores[0].NoteDelay(3 * time.Second)
+				w.run(Interval)
+			}
+		}
+		w.run(3 * Interval)
+		if slack := w.stores[1].Slack(1); slack > 0 != stretched {
+			t.Errorf("after pauses %v apart, its peer allows it %v more", gap, slack)
+		}
+	}
+}

@@ -76,6 +76,9 @@ type Table struct {
 	leading  bool
 	// A store that was itself paused blames nobody until this time.
 	graceUntil time.Duration
+	// Its last long pause ended at resumedAt. lonePause is set if no other had come just before.
+	resumedAt time.Duration
+	lonePause bool
 	// No peer that was heard by the last tick falls silent before expiresAt.
 	expiresAt time.Duration
 }
