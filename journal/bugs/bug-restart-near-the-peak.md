@@ -2,7 +2,8 @@
 
 This bug is open.
 
-Two causes are fixed. What is left is the known issue `restart-near-the-peak`.
+Two causes are fixed below, and [the main one](../decisions/detours.md) since. With 60 million accounts, a restart at 550,000 ops/s now [fails no request](../runs/after-the-detours.md).
+What is left is the known issue `restart-near-the-peak`. Its test has not been run since that fix.
 
 **Who found it.** [The run with 60 million accounts](../runs/final-figures.md#sixty-million-accounts) at 550,000 ops/s, in which 0.019% of the requests failed.
 

@@ -45,7 +45,13 @@ Above one second the store sheds all its leaders. So it takes two long stalls wi
 In the case above, the node led 11, 10, 4 and then 0 of 32 ranges as its eight freezes began. The longest write in each was 647, 897, 833, 45, 14, 31, 924 and 17 ms.
 **The seventh is not explained.** The machine and its disk were shared with builds. A second run, with 10, 9, 2 and then 0 leaders, had 652, 1,067, 875, 18, 20, 11, 7 and 7.
 
+## The stretched timeouts
+
+The second freeze above cost more than the first. A freeze counted as a delay, for which the peers allow a store up to 3 s more, and that takes about ten seconds to fade.
+A pause that outlasts the timeout now counts for nothing, unless another ended in the 2 s before it, as they do on a starved machine. The longest writes were then 650, 625, 658 and 639 ms.
+
+In that run the node had leaders again at its fourth freeze. I think that the third came before it had heard that it led, so a stall in the 10 s after a probation now counts too. The next run had 673, 634 and 632 ms, and then 34 at most.
+
 ## What is left
 
 - A process that crashes again and again forgets its debt. Each crash costs about 0.3 s.
-- A stall stretches the peers' timeouts for about ten seconds. A second one within that time is noticed up to 3 s later, though the store has few leaders by then.
