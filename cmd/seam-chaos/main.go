@@ -52,8 +52,6 @@ func newPlayer(cmd *cobra.Command, rate int) *player {
 	flags := cmd.Flags()
 	flags.StringVar(&p.Binary, "seam", filepath.Join(filepath.Dir(self), "seam"), "the seam `program`")
 	flags.StringVar(&p.Dir, "dir", "", "keep the evidence in this `folder` (default: a temporary one, kept only after a failure)")
-	// --certs puts TLS under the faults too. It is off by default, as it needs certificates. Give it after a change to
-	// connections. No gain was measured, but such a run found journal/bugs/bug-clock-before-the-certificates.md.
 	flags.StringVar(&p.Certs, "certs", "", "a `folder` made by seam certs (default: insecure)")
 	flags.Uint64Var(&p.Seed, "seed", 0, "fixes the order of faults and the clients' choices (default: random)")
 	flags.IntVar(&p.Rate, "rate", rate, "the most operations a second")
@@ -63,8 +61,6 @@ func newPlayer(cmd *cobra.Command, rate int) *player {
 func newLocalPlayer(cmd *cobra.Command, rate int) *player {
 	p := newPlayer(cmd, rate)
 	cmd.Flags().StringArrayVar(&p.Settings, "set", nil, "a `NAME=VALUE` for every node")
-	// --replicas is off by default, as most scripts have too few nodes for five. Give it after a change to quorums.
-	// No gain was measured (journal/runs/promise-checks.md).
 	cmd.Flags().IntVar(&p.replicas, "replicas", 0, "first give every range so many replicas")
 	return p
 }
@@ -103,9 +99,6 @@ func runCommand() *cobra.Command {
 	p := newLocalPlayer(cmd, stormRate)
 	nodes := cmd.Flags().Int("nodes", 5, "the size of the cluster")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to go on, once every fault has had a turn")
-	// "damage" and "slow-disk" are dealt only if named, and no journal entry says why. Name them after a change to how
-	// disks are used. No gain was measured. journal/decisions/damaged-disks.md and journal/decisions/slow-machines.md are about what they
-	// test.
 	faults := cmd.Flags().StringSlice("faults", chaos.FaultNames(), `the faults to deal; "damage" and "slow-disk" are two more`)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		script, err := chaos.Storm(*nodes, *duration, *faults)
@@ -124,20 +117,13 @@ func replayCommand() *cobra.Command {
 	flags.IntVar(&plan.Nodes, "nodes", 5, "the size of the cluster")
 	flags.DurationVar(&plan.Duration, "duration", 2*time.Minute, "how long to go on, once every fault has had a turn")
 	flags.StringSliceVar(&plan.Faults, "faults", chaos.FaultNames(), "the faults to deal: those of run, and "+strings.Join(chaos.FurtherFaultNames(), ", "))
-	// --odd-keys tries the edges of keys' order and length. It is off by default, as plain keys are easier to read in
-	// a record. Give it after a change to how keys are stored. No gain was measured; its runs are in
-	// journal/runs/promise-checks.md.
 	flags.BoolVar(&plan.OddKeys, "odd-keys", false, "use keys that are prefixes of each other, full of zeros and ones, or of the greatest length")
 	flags.IntVar(&plan.LargestValue, "largest-value", 20000, "the size of the largest value, in `bytes`")
-	// --pins has reads at pins judged. It is off by default, as a pin stops the collection of history, which the other
-	// reads should meet. Give it after a change to either. No gain was measured (journal/runs/promise-checks.md).
 	flags.BoolVar(&plan.Pins, "pins", false, "pin history again and again, and read at each pin for 20 s")
 	// --threads widens races between real threads. Such delays caught five of seven planted races at least once, and a
 	// plain storm none. It is off by default, as it needs a special build and slows the nodes. Give it after a change
 	// to what threads share (journal/decisions/delayed-threads.md).
 	flags.StringSliceVar(&plan.Threads, "threads", nil, "delay threads at these `sites`, such as holds or replica/read.go:Read")
-	// --salvage has one record judged across a salvage and a restore. It is off by default, as the storm's own load then
-	// runs only in the second half. Give it after a change to either. No gain was measured (journal/decisions/restore.md).
 	flags.BoolVar(&plan.Salvage, "salvage", false, "lose two disks halfway, and go on in a cluster that is restored from the salvage")
 	// --strand also has writes under way during the salvage. It is off by default for the same reason (journal/runs/promise-checks.md).
 	flags.BoolVar(&plan.Strand, "strand", false, "the same on three nodes, but lose one disk and reboot others while the callers go on")
@@ -165,8 +151,6 @@ func scenarioCommand() *cobra.Command {
 		cmd.ValidArgs = append(cmd.ValidArgs, s.Name)
 	}
 	p := newLocalPlayer(cmd, stormRate)
-	// --small saves time. It is off by default, as only the full size shows what a scenario is for. Give it to repeat
-	// a failure of go test. No gain was measured (journal/reviews/changed-fault-tests.md lists the sizes).
 	small := cmd.Flags().Bool("small", false, "play what go test does: the scenarios that have a small size, at that size")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		var errs []error
@@ -197,8 +181,6 @@ func recordCommand() *cobra.Command {
 	endpoints := cmd.Flags().StringSlice("endpoints", nil, "every node's `address`, or a few, for a weaker verdict that says PARTIAL")
 	metrics := cmd.Flags().StringSlice("http", nil, "every node's --http `address`")
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "how long to record")
-	// --partitioned keeps a true alarm from failing the run. It is off by default, as it excuses some false ones. Give
-	// it only if you cut links. No gain was measured (journal/reviews/changed-fault-tests.md, "A cluster in two parts").
 	cmd.Flags().BoolVar(&p.Partitioned, "partitioned", false, "you will cut links between nodes, so all may rightly think that ranges are unavailable")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*endpoints) == 0 || len(*metrics) < len(*endpoints) {

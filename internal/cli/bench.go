@@ -90,16 +90,10 @@ func newLedger() *cobra.Command {
 		return errors.Join(printReport(s.out, report, s.json), err)
 	})
 	addLedgerFlags(cmd.Flags(), &cfg)
-	// --api etcd lets the same traffic measure etcd, or Seam's etcd API. It is off by default, as the ledger is the Go
-	// client's job. Give it to compare them. It has no gain of its own (journal/decisions/etcd-api.md).
 	cmd.Flags().StringVar(&api, "api", api, "native, or etcd, which also works against etcd itself")
 	suggest(cmd, "api", "native", "etcd")
 	cmd.Flags().IntVar(&clients, "clients", 0, "how many native clients share the traffic (default: by the rate)")
-	// --each-second shows when a stall fell, and whether the driver stalled too. It is off by default, as it replaces
-	// the progress. Give it to trace a tail. No gain was measured (journal/decisions/etcd-write-tail.md).
 	cmd.Flags().BoolVar(&eachSecond, "each-second", false, "in place of the progress, print each second's Unix time, requests, and p99 in ms of writes, current reads, follower reads and the driver's own lag")
-	// --profile shows where the client and the driver spend their time. It is off by default, as it writes files.
-	// Give it if the driver is short of CPU. It has no gain of its own (journal/decisions/client-cost.md).
 	cmd.Flags().StringVar(&profile, "profile", "", "write the driver's own profiles of the traffic to `NAME`.cpu and NAME.allocs")
 	return cmd
 }

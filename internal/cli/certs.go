@@ -102,8 +102,6 @@ you can revoke it.`,
 	}
 	role := cmd.Flags().String("role", "client", "`reader`, client or admin")
 	suggest(cmd, "role", "reader", "client", "admin")
-	// --prefix confines a certificate's holder to some keys. It is off by default, as only the operator knows which.
-	// Give it to any client that needs no others. No gain was measured (journal/decisions/access.md).
 	prefixes := cmd.Flags().StringArray("prefix", nil, `allow only keys that begin with this, in which \xNN is a byte; may be repeated`)
 	out := cmd.Flags().String("out", "", "the `DIR` to write to (default: NAME, inside --dir)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -73,8 +73,6 @@ balance at every timestamp that is read.`,
 		},
 	}
 	f := cmd.Flags()
-	// --keep-running leaves a busy cluster to explore. It is off by default, so that the demo ends by itself. Give it
-	// to try commands or the console. No gain was measured, and no journal entry discusses it.
 	f.BoolVar(&keep, "keep-running", false, "afterwards, keep the cluster and its traffic going until Ctrl-C")
 	f.Int64Var(&d.cfg.Accounts, "accounts", d.cfg.Accounts, "how many accounts to load")
 	f.Float64Var(&d.cfg.Rate, "rate", d.cfg.Rate, "requests a second; the default suits this machine")

@@ -65,9 +65,6 @@ On a terminal, type these to break and mend the cluster:
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to run")
-	// --zones, --data and --certs are off by default, so that a trial needs no preparation and leaves nothing behind.
-	// Give them to try placement by zone (journal/decisions/placement.md), to keep the data, or to try TLS (journal/decisions/access.md).
-	// No gain was measured, and those entries are about the nodes, not these flags.
 	f.IntVar(&cfg.Zones, "zones", 0, "how many zones to spread them over")
 	f.StringVar(&cfg.Dir, "data", "", "a `DIR` in which to keep the cluster for next time")
 	f.IntVar(&cfg.Port, "port", defaultPort, "the first node's port; 0 picks free ones, as does the default if it is taken")

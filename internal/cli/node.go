@@ -145,9 +145,6 @@ waits" in docs/runbooks.md.`,
 		}
 		return s.remove(ctx, node, noWait)
 	})
-	// --force has the ranges drop a dead node at once. It is off by default, as it cannot be undone, and leaves them with
-	// two voters until they are repaired. Give it only for a node that will never return. No gain was measured
-	// (journal/decisions/operator-commands.md, journal/decisions/lost-majority.md).
 	cmd.Flags().BoolVar(&force, "force", false, "declare that a node which is down will never return")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off a removal that is not finished")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the removal has begun")

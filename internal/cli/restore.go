@@ -99,8 +99,6 @@ See docs/backup.md.`,
 	f.Var(&o.deletedFrom, "deleted-from", "with --prefix: restore the keys that were deleted at this time or later")
 	// --past-fork is off by default, since the later backups may be a drill's. Give it if they are not, and the place cannot be changed (journal/bugs/bug-copy-writes-first.md).
 	f.BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the place: take its later backups for the real one's")
-	// --old-nodes-are-gone spares clients a new configuration. It is off by default, since old nodes that came back could
-	// serve them old data. Give it once every old disk is destroyed or ended. No gain was measured (journal/decisions/restore.md).
 	f.BoolVar(&o.oldIsGone, "old-nodes-are-gone", false, "after a salvage: allow the old cluster's certificate authority or addresses, as none of its disks can ever serve again")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagDirname("from")))
 	return cmd

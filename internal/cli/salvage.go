@@ -66,8 +66,6 @@ See docs/salvage.md.`,
 		return s.printSalvage(report, to)
 	})
 	cmd.Flags().StringVar(&to, "to", "", "the `DIR` for the files, which every node must see at this path, or s3://BUCKET/PREFIX")
-	// --yes lets a script salvage. It is off by default, as a cluster that has ended never serves again. Give it only
-	// after reading the plan. No gain was measured (journal/decisions/salvage.md).
 	cmd.Flags().BoolVar(&yes, "yes", false, "end the cluster without asking")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("to"), cmd.MarkFlagDirname("to")))
 	return cmd

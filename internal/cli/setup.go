@@ -47,8 +47,6 @@ exists: for one that has lost a majority, see "seam salvage".`,
 		}
 		return s.printApplied(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
-	// --force founds a cluster without the --join nodes that are missing. It is off by default, as it can found a second
-	// cluster. Give it only if the nodes that answer are all that hold data. No gain was measured (journal/bugs/f20-init-on-a-wiped-node.md).
 	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if some --join nodes do not answer, another cluster knows their addresses, or their clocks are behind")
 	return cmd
 }

@@ -242,9 +242,6 @@ false in JSON), which is a failure with --strict.`,
 		}
 		return nil
 	})
-	// --strict keeps a partial check from passing. It is off by default, as a node that is down is the business of
-	// status. Give it in a script that needs every replica compared. No gain was measured (journal/bugs/earlier.md, at
-	// TestNodesDown).
 	cmd.Flags().BoolVar(&strict, "strict", false, "fail unless every replica could be compared")
 	cmd.Flags().DurationVar(&options.StallTimeout, "patience", 15*time.Second, "how long to wait for a range that is changing or a replica that is catching up")
 	return cmd

@@ -40,9 +40,8 @@ type Config struct {
 	// second. A node of any other cluster is sent no request, so an address that has
 	// been reused counts as one that is down.
 	//
-	// It is empty by default, as few callers have the ID at hand. Set it wherever another cluster may come to have one
-	// of the addresses: it rules out paying into that one. No gain was measured (journal/bugs/earlier.md, "A new client paid
-	// into another cluster").
+	// It is empty by default, as few callers have the ID at hand. Set it wherever another cluster may come to have one of the
+	// addresses: it rules out paying into that one.
 	Cluster string
 	// TLS secures every connection, and [LoadTLS] makes one from a folder of certificates. If it has VerifyConnection,
 	// that is also called for each open connection every two seconds, and an error closes the connection.
@@ -61,8 +60,7 @@ type Config struct {
 	// OverloadTimeout, if set, is how long a request is retried while it is being
 	// refused for overload, whatever its deadline.
 	//
-	// It is off by default, so that a request has all of its time. Set it if a caller would rather hear of overload
-	// early. No gain was measured, and no journal entry discusses it.
+	// It is off by default, so that a request has all of its time. Set it if a caller would rather hear of overload early.
 	OverloadTimeout time.Duration
 	// MaxPending bounds the unfinished requests; any more fail at once with
 	// ErrOverloaded. The default is 262,144.

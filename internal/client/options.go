@@ -118,9 +118,8 @@ func Snapshot() ReadOption {
 // While the majority of some other range is out of reach, that cannot be known, and the timestamp is [Provisional].
 // So give Covering to the later reads [At] it as well. They then miss no such write, or fail with [ErrProvisional].
 //
-// It is off by default for its cost. Use it if other keys will be read at the timestamp. No gain was measured. The
-// etcd API always pays for it, and its current reads went from 0.7 to 2.2 ms at the median
-// (journal/bugs/f04-revisions-for-other-keys.md).
+// It is off by default for its cost. Use it if other keys will be read at the timestamp. The etcd API always pays for it,
+// and its current reads went from 0.7 to 2.2 ms at the median (journal/bugs/f04-revisions-for-other-keys.md).
 func Covering() ReadOption {
 	return ReadOption{is: optCovering, apply: func(o readOptions, _ ReadOption) readOptions {
 		o.covering = true
@@ -294,8 +293,8 @@ func EachPiece(fn func(Piece) error) WriteOption {
 
 // FromStart lets [Client.DeleteSpan] take an empty start for the start of the keyspace.
 //
-// It and [ToEnd] are off by default, so that a bound left empty by mistake deletes nothing. Give them only when
-// that is meant. No gain was measured, and no journal entry discusses them.
+// It and [ToEnd] are off by default, so that a bound left empty by mistake deletes nothing. Give them only when that is
+// meant.
 func FromStart() WriteOption { return WriteOption{given: optFromStart} }
 
 // ToEnd lets [Client.DeleteSpan] take an empty end for the end of the keyspace.

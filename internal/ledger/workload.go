@@ -94,8 +94,7 @@ type Config struct {
 
 	// Period, if set, has the report give the latencies of each stretch of this length.
 	//
-	// It is off by default, as it lengthens the report. Set it if conditions change during the run. No gain was
-	// measured, and no journal entry discusses it.
+	// It is off by default, as it lengthens the report. Set it if conditions change during the run.
 	Period time.Duration
 	// Progress, if set, is called as each phase begins and then every second,
 	// never concurrently.

@@ -38,21 +38,20 @@ type Config struct {
 	Advertise string
 	// HTTP is where metrics, health and the console are served, if anywhere.
 	//
-	// It is off by default, as it opens a second port. Set it on any node that is monitored. No gain was measured.
-	// journal/decisions/strangers.md says what a stranger can do at that port, and no entry discusses the default.
+	// It is off by default, as it opens a second port. Set it on any node that is monitored. journal/decisions/strangers.md
+	// says what a stranger can do at that port.
 	HTTP string
 	// Join lists nodes of the cluster, and may include this one.
 	Join []string
 	// Cluster, if set, is the ID of the only cluster that the node may be in.
 	//
-	// It keeps a wiped node from joining or founding another. It is off by default, as there is no ID before "seam
-	// init". Set it on every node after that. No gain was measured (journal/bugs/f20-init-on-a-wiped-node.md).
+	// It keeps a wiped node from joining or founding another. It is off by default, as there is no ID before "seam init". Set
+	// it on every node after that.
 	Cluster string
 	// Machine defaults to the host's name.
 	//
-	// A Zone spreads each range over zones, so that it can outlast the loss of one. There is none by default, as a
-	// node cannot tell which machines fail together. Set it wherever there are several. No gain was measured against a
-	// cluster without zones (journal/decisions/placement.md).
+	// A Zone spreads each range over zones, so that it can outlast the loss of one. There is none by default, as a node cannot
+	// tell which machines fail together. Set it wherever there are several.
 	Machine, Zone string
 
 	// Exactly one of CertsDir and Insecure must be set.

@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	// -ledger times short scans of real data. It is off by default, as it needs a ledger that is loaded. Give it to
-	// measure the engine's scans. It has no gain of its own, and its runs are in journal/decisions/direct-scans.md.
+	// -ledger times short scans of real data. It is off by default, as it needs a ledger that is loaded. Give it to measure
+	// the engine's scans.
 	ledger   = flag.String("ledger", "", "instead, scan 10 to 100 keys at a time under this prefix of \"seam bench ledger\", such as ledger/2a/")
 	accounts = flag.Int("accounts", 1_000_000, "how many accounts that ledger has")
 )

@@ -20,8 +20,8 @@ type Settings struct {
 	RequestMaxBytes int64         // request.max-bytes
 	NodeDeadAfter   time.Duration // node.dead-after
 	NodeSlowFactor  float64       // node.slow-factor; 0 is never
-	// node.max-version keeps "seam upgrade" from passing a version. It is off (0) by default, as nothing else raises
-	// one. Set it to found a cluster that an earlier release can join. No gain was measured (journal/decisions/upgrades.md).
+	// node.max-version keeps "seam upgrade" from passing a version. It is off (0) by default, as nothing else raises one. Set
+	// it to found a cluster that an earlier release can join.
 	NodeMaxVersion int64 // node.max-version
 	NodeMemory     int64 // node.memory
 	SnapshotBudget int64 // snapshot.max-staged-bytes

@@ -42,9 +42,8 @@ type Config struct {
 	ReadRate float64
 	// AuditEvery, unless 0, is the pause between readings of all the balances at one timestamp.
 	//
-	// Both add answers that are checked while transfers run. They are off by default, so that a run measures transfers
-	// alone. Set them to check reads, or to time them beside holds. No gain was measured. journal/decisions/transaction-api.md
-	// says how they are checked.
+	// Both add answers that are checked while transfers run. They are off by default, so that a run measures transfers alone.
+	// Set them to check reads, or to time them beside holds. journal/decisions/transaction-api.md says how they are checked.
 	AuditEvery time.Duration
 	// Settle is a pause after the accounts are opened. The traffic then runs for WarmUp
 	// before it is measured for Duration.

@@ -16,8 +16,8 @@ const batchRows, batchBytes = 4096, 4 << 20
 // see them, and they are not atomic together. It is for one goroutine.
 type Filler struct {
 	Client *client.Client
-	// Overwrite replaces the values of keys that have one. It is off by default, so that a repeat or a wrong file
-	// destroys nothing. Give it to correct keys. No gain was measured (journal/decisions/backups.md).
+	// Overwrite replaces the values of keys that have one. It is off by default, so that a repeat or a wrong file destroys
+	// nothing. Give it to correct keys.
 	Overwrite bool
 	// Progress, if set, is called after each batch.
 	Progress func()

@@ -24,8 +24,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// -etcd shows whether the model misreads etcd. It is off by default, as it needs one that runs. Give it after a
-// change to the model. It passed on etcd 3.7.5, and no gain was measured (journal/decisions/etcd-api.md).
+// -etcd shows whether the model misreads etcd. It is off by default, as it needs one that runs. Give it after a change to
+// the model. It passed on etcd 3.7.5 (journal/decisions/etcd-api.md).
 var realEtcd = flag.String("etcd", "", "run TestAgainstModel on the etcd at this `address`, to check the model itself")
 
 // A model is what etcd does, written as plainly as possible: a copy of the whole

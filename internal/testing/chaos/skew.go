@@ -20,8 +20,8 @@ import (
 // call that could be replaced. So a node whose clock can jump is built with one
 // line added to time.Now, which adds the seconds that it finds in a mapped file.
 const (
-	// skewVariable names that file. Only such a build reads it, so no real node's clock can be moved by it. The storms
-	// set it to test journal/decisions/clocks.md. No gain was measured.
+	// skewVariable names that file. Only such a build reads it, so no real node's clock can be moved by it. The storms set it
+	// to test journal/decisions/clocks.md.
 	skewVariable = "SEAM_CHAOS_SKEW"
 
 	readsClock = "\tsec, nsec, mono := runtimeNow()\n"

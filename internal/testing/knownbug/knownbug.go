@@ -14,8 +14,8 @@ import (
 
 // unmarked is a variable of the environment. If it is set, marked tests fail as any other would.
 //
-// It is off by default, so that an open bug does not fail CI. Set it while fixing one, to get the test's own
-// verdict and all of its output. No gain was measured, and no journal entry discusses it.
+// It is off by default, so that an open bug does not fail CI. Set it while fixing one, to get the test's own verdict and
+// all of its output.
 const unmarked = "SEAM_KNOWN_BUGS_FAIL"
 
 // Shows runs the calling test in a process of its own, logs how that ended, and reports true. In that

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// Off by default, so that a stale table fails its test. "make reference" turns it on. No gain was measured, and no journal entry discusses it.
+// Off by default, so that a stale table fails its test. "make reference" turns it on.
 var update = flag.Bool("update-reference", false, "rewrite the generated tables of the reference")
 
 // Check fails unless the page has these rows between the markers of a name. The first row is the heading.

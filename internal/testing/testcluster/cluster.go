@@ -39,8 +39,7 @@ type Config struct {
 	NoInit bool
 	// Secure makes certificates, and has the nodes require them.
 	//
-	// It and NoInit are off by default, as most tests want a plain cluster that serves. Set them to test access or
-	// founding. No gain was measured, and no journal entry discusses them.
+	// It and NoInit are off by default, as most tests want a plain cluster that serves. Set them to test access or founding.
 	Secure bool
 }
 
@@ -121,8 +120,8 @@ func (c *Cluster) Restart(i int) {
 	c.Kill(i)
 	s := c.slots[i]
 	level := slog.LevelError
-	// SEAM_TEST_LOG shows the nodes' whole logs. It is off by default, as they bury a test's own output. Set it to
-	// trace a failure. No gain was measured, and no journal entry discusses it.
+	// SEAM_TEST_LOG shows the nodes' whole logs. It is off by default, as they bury a test's own output. Set it to trace a
+	// failure.
 	if os.Getenv("SEAM_TEST_LOG") != "" {
 		level = slog.LevelDebug
 	}
