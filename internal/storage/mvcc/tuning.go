@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
@@ -48,13 +47,6 @@ func (o Options) withDefaults() Options {
 func (o Options) versionCacheBytes() int64 { return o.CacheBytes * 7 / 8 }
 func (o Options) blockCacheBytes() int64   { return o.CacheBytes / 8 }
 func (o Options) summaryBytes() int64      { return max(o.CacheBytes*11/16, 1<<20) }
-
-// compression is Snappy for the parts of a table in which samples shrink enough to be stored so, and none for the rest.
-var compression = func() *sstable.CompressionProfile {
-	p := *sstable.SnappyCompression
-	p.OtherBlocks, p.AdaptiveReductionCutoffPercent = sstable.NoCompression.OtherBlocks, p.MinReductionPercent
-	return &p
-}()
 
 // pebbleOptions holds the choices measured in journal/decisions/engine-tuning.md, steady-state.md and value-separation.md.
 func (e *Engine) pebbleOptions() *pebble.Options {
@@ -107,7 +99,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	if e.opts.KeepFree > 0 {
 		o.TargetFileSizes[0] = min(o.TargetFileSizes[0], max(e.opts.KeepFree/level0TablesInKeepFree, 32<<10))
 	}
-	o.Levels[0].Compression = func() *sstable.CompressionProfile { return compression }
 	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
 	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs
 	pointread.Prepare(o, timestampIfAny)
