@@ -38,6 +38,9 @@ The figures are the µs for each op that were spent in routing and answering rea
 
 ## Only what shrinks is compressed
 
+**This is not in the code.** With it, two tables of the same keys could differ in length by a few bytes, and `TestTwinOfATableIsDamage` failed in 85 runs of 300. Without it, none of 300 failed.
+So "mvcc: compress every block, as before" took it out again. Why the lengths differ was not traced.
+
 Pebble compressed every block with Snappy, and then stored it as it was unless it had shrunk by 12%. The ledger's blocks do not. It now samples one block in ten, and skips the others while the samples do not shrink.
 Indexes are no longer compressed, which makes the ledger's tables 0.4% larger. Any release reads both kinds of block.
 
