@@ -80,6 +80,19 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P67 | A request ID means the same request over HTTP and gRPC, in a batch, in the Go client and on the command line. | `replay-once`; the command line: *`TestRequestIDMeansTheSameThroughEveryInterface`* |
 | P68 | Any reason but `OUTCOME_UNKNOWN` and `REQUEST_ID_FORGOTTEN` means that the call changed nothing. Limits are checked before the change. | replay; *`TestLimitsAreCheckedBeforeTheChange`* |
 | P69 | Within `request.keep`, the status of a request ID says truly whether it was applied or declined, and when. | `replay-status` |
+| P180 | A write over HTTP needs a request ID, so no repeat by a library or a proxy applies it twice. Every library keeps its connections. | *`TestNoWriteOverHTTPAppliesTwice`*, *`TestEveryLibraryKeepsItsConnection`* |
+| P181 | A question about a request ID names its kind, or is refused. `seam request-status` succeeds only for a request that applied. | *`TestSingleWriteIsNotCalledAbsentForWantOfItsKey`*, *`TestRequestStatusSucceedsOnlyForWhatApplied`* |
+| P182 | A gRPC call is answered just before its deadline, with each outcome of a batch. `Now` gives the cluster's time only while the node is sure of it. | *`TestTransactionThatWaitsDoesNotHideTheOutcomesOfItsBatch`*, *`TestNodeTellsTheTimeOnlyWhileItIsSure`* |
+
+## The packages for TypeScript and Python
+
+`seam-chaos` drives neither package, so no replay judges their answers.
+
+| | promise | checked by |
+| --- | --- | --- |
+| P183 | A package fails over and retries by itself, under one request ID and one date from the cluster's clock, so no write applies twice. | *`TestBooksAreExactWhileNodesAreFrozenAndKilled`*, which compares the answers with the books of a real cluster |
+| P184 | An error says that nothing changed only if no attempt may have applied. Bad input is refused before anything is sent, and one bad transaction does not harm its batch. | *`TestEachPackagePassesItsOwnTests`* |
+| P185 | A package's scan shows one timestamp. Its feed gives each change once and in order, and moves to another node by itself. | *`TestEachPackagePassesItsOwnTests`*; feeds: *`TestBooksAreExactWhileNodesAreFrozenAndKilled`*; scans under faults: nothing yet |
 
 ## The etcd API
 
@@ -114,6 +127,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P41 | A full, hung or failing disk loses no write. Full disks take reads and deletes, and all is well again once there is room. | `disk-…`, `fsync`. |
 | P42 | Damage to any file of one node gives no wrong answer, and the node comes back by itself. Bytes that change between two nodes are refused. | fault `damage`; `corrupt`, `unmended`; replay. Broken, for two nodes: `two-stores-cannot-open`. |
 | P43 | A replica that differs from a majority of independent ones is found, stops serving and is rebuilt. Any other difference stops the range until there is such a majority, or until `seam range keep` names a replica. | `corrupt`, `disputed` |
+| P186 | A replica that knows of a difference from its peers stays silent through elections, restarts, splits and merges. | *`TestWrongLeaderStaysSilentAfterItsTerm`*, *`TestKnownDifferenceEndsInAVerdictWhateverHappens`*, *`TestDifferenceFollowsItsKeysThroughASplitAndAMerge`* |
 | P44 | A whole cluster recovers from a power cut by itself. Two of three serve after one restarts while the third is dead. Rebooting machines in turn, each once `/readyz` passes, stops no range. | `restart`, `reboot-in-turn`; fault `reboot-all` |
 | P45 | Under overload a node keeps serving, within 1.25 times `node.memory`. One client can neither fill its memory, nor end it, nor shut the others out. | `overload…`, `hostile`, `costly`, `intruder`. Broken: `flood-of-large-writes`. |
 | P172 | A crowd of large lists waits in turn, and all are answered. A node that turns away an unlimited Go client hands over its leaders. | *`TestEveryListOfACrowdIsAnswered`*, *`TestNodeThatTurnsClientsAwayGivesUpItsLeaders`* |
@@ -128,6 +142,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P63 | If either of two lost disks can still be read, a node that is started on it loses nothing, though after a reboot that takes a salvage. `seam salvage` can be run again if it is interrupted, and changes no data in the old folders. | `salvage-…`; *`TestSalvageAfterADeathAndARebootLosesNothing`* |
 | P74 | After a salvage no retry pays twice while the doubt stands. Transactions among sound spans are whole. | `salvage-…`; replay, with `--strand` |
 | P176 | A merge spreads no doubt, even if it is made by hand. | `salvage-twice`; *`TestMergeByHandSpreadsNoDoubt`* |
+| P187 | A span's `until` and its doubt are true even if a survivor had logged a merge or a doubt, and not yet applied it. | `salvage-merges`, which CI plays and the script does not; *`TestSalvageOfASurvivorThatIsCutOffInAMerge`*, *`TestDoubtThatATailRaisesIsTheSources`* |
 | P75 | An ended node never serves again. A restored cluster is another cluster, and its clients get nothing from the old one's nodes. | `salvage-two-of-three`; *`TestSalvageFromOneSurvivor`* |
 | P76 | `seam restore` loads exactly what the files hold, request IDs included. It refuses damaged files, and can be run again if it is interrupted. Until `seam open`, only administrators are served. | `salvage-…`; replay, with `--salvage`; *`TestRestoreRefusesBadFilesAndThenTakesGoodOnes`*, *`TestRestoreKeepsTheOldClientsOut`* |
 
@@ -139,6 +154,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P111 | After a restore, a request ID that had applied by that time gets its first answer, and any other applies once. | `backup`; replay, with `--backup`; *`TestBackupUndoesAMistake`* |
 | P112 | A backup has every write that was acknowledged before its command began. It outlasts that command, and the node that runs it. | `backup`; replay, with `--backup`; *`TestFollowingOutlastsItsCommandAndItsOwner`* |
 | P113 | A backup that lacks its earlier files or its history is full, and never has a gap. Pruning keeps every time that it was asked to. | *`TestBackupIsFullOnceItsFilesOrItsHistoryAreGone`*, *`TestPruningKeepsEveryLaterTime`* |
+| P188 | No backup succeeds if it rests on a file that S3 has archived or denies. An archived backup on which nothing rests blocks no new one, and no prune. | *`TestBackupRestsOnNoArchivedFile`*, *`TestBackupRestsOnNoFileThatThePlaceDenies`*, *`TestArchivedBackupThatNothingRestsOnHoldsUpNothing`*; the real S3: nothing yet |
 | P114 | An import of an export gives every key its bytes. A bad row is named by its line. Neither an import nor the restore of a prefix replaces a value unasked. | *`TestExportAndImportKeepEveryByte`*, *`TestABadRowIsNamedByItsLine`* |
 
 ## Feeds
@@ -150,6 +166,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P142 | A feed from now has no write that was acknowledged before it began, and all that are sent after its first checkpoint. | *`TestAFeedFromNowLeavesOutWhatWasAcknowledged`* |
 | P143 | A reader that is too far behind gets an error, and never a gap. Slow readers cannot exhaust a node. | *`TestASlowFeedShowsInStatusAndThenFailsWithoutAGap`*, *`TestFeedsThatNobodyReadsAreRefusedBeforeTheyFillTheNode`*, *`TestStalledFeedsLeaveMemoryToSpare`* |
 | P144 | `seam status` and the metrics show an open feed that has fallen behind. | *`TestASlowFeedShowsInStatusAndThenFailsWithoutAGap`*, *`TestTheSlowestFeedShowsUntilItsReportsStop`* |
+| P189 | A position resumes on any node of its cluster, through the Go client, gRPC or the command. Another cluster refuses it, even one that was restored from the first. | *`TestAFeedResumesOnlyInTheClusterOfItsPosition`*, *`TestWatchResumesOnAnyNodeOfItsClusterAndOnNoOther`* |
 
 ## Operating a cluster
 
@@ -177,3 +194,11 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P177 | Writes resume within 5 s of a node's unannounced death, and usually within 1 s. | `failover`, which is not in the script |
 | P178 | The tutorial's commands print what it shows, and the reference has every command, setting, metric and error. | *`TestTutorial`*, *`TestReference…`* |
 | P174 | Programs build from the Go client's own module, without the node's dependencies, and from a checkout. | *`TestProgramsBuildFromTheClientsModuleAndFromACheckout`* |
+| P190 | The folders, backups and salvages of 0.3 and 0.2 open whole. Nodes of 0.3 run beside this release until `seam upgrade`, and those of 0.2 are upgraded with a full stop or through 0.3. | `upgrade`, `upgrade-calm`; *`TestOldClusterKeepsItsRecordsThroughAnUpgrade`*, *`TestOldBackupsRestoreWhole`*, *`TestOldSalvageKeepsItsDoubt`*, *`TestClusterOfTheSecondRelease`* |
+| P191 | After an upgrade from 0.2 or 0.1, a replica answers nothing until it has matched its peers, also in its locks and its records of calls. | *`TestInheritedReplicasAnswerNothingUntilTheyMatch`*, *`TestRecordOfACallThatWasSwappedBeforeTheUpgradeIsFound`* |
+| P192 | With TLS, a node serves no data until it has heard the cluster's time. The Go client sends plain text only if it is told to. | *`TestNodeServesNoDataUntilItHasHeardTheTime`*, *`TestPlainTextMustBeAskedFor`* |
+| P193 | A node that is catching up does not make clients send its leaders' requests twice. | *`TestLaggingNodeSaysThatItIsSlowAndNotThatItDrains`*, *`TestCallsGoStraightToADrainingNodeOnlyWhileItLeads`*. It can still slow them: `restart-near-the-peak`. |
+| P194 | Writes leave a frozen node as soon at a later freeze as at its first. A node that keeps freezing gets no leaders. | *`TestWritesLeaveAStalledNodeAsSoonAtTheFifthStallAsAtTheFirst`*, *`TestNodeThatKeepsStallingGetsNoLeadersUntilItStops`* |
+| P195 | A range that wants five replicas, and must stay at three, spreads those over the zones. | *`TestAnyRangeComesToItsPolicy`* |
+| P196 | A range's load counts bytes and scanned keys. Emptied ranges merge though scans cross them. | *`TestLoadIsCountedByCost`*, *`TestRangesMergeThoughScansPassThroughThem`* |
+| P197 | The programs in `examples/` never pay twice, even after `request.keep`. | *`TestNoExamplePaysAgainOnceItsIDIsForgotten`* |
