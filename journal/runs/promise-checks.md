@@ -1552,3 +1552,51 @@ All 70 cases of the bugs known at ef3e152a passed on 2de05107. The four races fo
 
 The independent records of clients' requests had 416,429 calls on 7826ae88, and about 80,000 on 2de05107 and 16e2d805. They showed no loss and no wrong answer.
 Their checker no longer requires the events of an etcd `Txn` in the order of their keys, and does not check that they are in that of its operations.
+
+## The twenty-second check
+
+It ran on 2ed562fb, built without a profile, eight runs at a time on four cores each. The runs had the script's arguments and new seeds, and none was repeated. `salvage-merges` is not in the script, and had its defaults.
+Of 30 runs, 29 passed. The machine's wall clock jumped ahead twice meanwhile, by about 14 s and 134 s, which the runs' own timers did not see.
+
+| run | seed | |
+| --- | --- | --- |
+| `salvage-merges` | 830720398 | passed |
+| `bank` | 378383166 | passed |
+| `upgrade` | 83231680 | passed |
+| `salvage-old-disks` | 185960081 | passed |
+| `feed` | 94686950 | passed |
+| `feed-copy` | 249305126 | passed |
+| `copies` | 618712550 | passed |
+| `backup` | 295707133 | passed |
+| `every-fault` | 252842792 | passed |
+| `mixed` | 946481613 | passed |
+| `every-fault-tls` | 815289420 | passed |
+| `held-scan` | 333618849 | passed |
+| `five-ledger` | 164999031 | passed |
+| `stranded-1` | 828033550 | passed |
+| `restored` | 308672329 | passed |
+| `limited` | 400029873 | passed |
+| `bank-load` | 303929730 | passed |
+| `corrupt` | 95200028 | passed |
+| `salvage-two-of-three` | 247592835 | passed |
+| `salvage-two-of-five` | 945458799 | passed |
+| `salvage-old-disk` | 977314083 | passed |
+| `salvage-reboot` | 798215140 | passed |
+| `etcd-watch` | 830558626 | passed |
+| `salvage-twice` | 397516842 | passed |
+| `dead-coordinators` | 875712408 | passed |
+| `deposed` | 373520859 | passed |
+| `salvage` | 430024819 | **failed** |
+| `fold-one-down` | 811532210 | passed |
+| `forgetful-reboot` | 654560058 | passed |
+| `dated-ids` | 133460500 | passed |
+
+**The failure of `salvage` is not explained.** It failed `replay-undecided` for one of 48,617 operations, and no other check. A dated transaction, called at 69.6 s, about 7 s after the restore began, never learned its fate:
+"outcome unknown: the request ID may have been used, and its record lost or forgotten: it is too old, or its span is in doubt after a salvage or an upgrade".
+The first jump of the clock came at about that moment, but is far shorter than the replay's `request.keep` of 75 s. The second is longer, but came nearly a minute later, and the caller repeats a write all that while. So the clock alone does not explain it.
+A doubt from the salvage gives the same message, but the run had cleared those. The message is only that of the last repeat. This may be a bug that costs an answer; no check saw a loss or a wrong answer.
+
+The check is partial. For lack of time, 35 of the script's 64 runs were not made: `tangle`, `clocks`, `large-values`, `power`, `slow-syncs`, `five-mixed`, `five-power`, `restored-odd`, `restored-five`, `wide`, `pins`, `stranded-2`, `fsync`, `disk-needed`, `disk-all-full`, `space`, `kept`, `unmended`, `disputed`, `alone`, `elastic`, `reboot-in-turn`, `undecided`, `five`, `policies`, `salvage-three-of-five`, `salvage-clock`, `access`, `intruder`, `forger`, `overload`, `overload-etcd-crowd`, `overload-large`, `swamped`, `spilled-ids`.
+So no run here cut the power or was a scenario of overload, and no independent record of clients' requests was made. The packages for TypeScript and Python were not driven.
+
+On the same commit the suites had 4,439 passes and one failure, `TestTwinOfATableIsDamage` under the race detector. The commit "mvcc: compress every block, as before" came afterwards, and these runs do not cover it.
