@@ -138,6 +138,9 @@ func addLedgerFlags(f *pflag.FlagSet, c *ledger.Config) {
 	f.Float64Var(&c.HotRate, "hot-rate", c.HotRate, "adds a second to the house account on top of --rate, measured apart")
 	f.BoolVar(&c.RequestIDs, "request-ids", c.RequestIDs, "give every write a request ID; the house account's are dated")
 	f.BoolVar(&c.Feed, "feed", c.Feed, "follow the traffic with a feed, check it, and report its delay")
+	f.Float64Var(&c.Large, "large", c.Large, "the fraction of the values that have 1 to 64 KiB")
+	f.Float64Var(&c.Burst, "burst", c.Burst, "send the first tenth of each second at this many times the rate of the rest; --rate stays the mean")
+	f.Float64Var(&c.ReshapeRate, "reshape-rate", c.ReshapeRate, "splits and merges a second among the accounts, and most of them at busy ones")
 	f.DurationVar(&c.MinAge, "min-age", c.MinAge, "the least age of a follower read")
 	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "the greatest age of a follower read")
 	f.BoolVar(&c.Archive, "archive", c.Archive, "archive old journal spans, each of which is given a range")
@@ -285,6 +288,9 @@ func describeReport(w io.Writer, r *ledger.Report) {
 	fmt.Fprintf(w, ".\n%s archived, %s", plural(uint64(r.ArchivedSpans), "span"), plural(r.Merges, "merge"))
 	if r.MergesAsked > 0 {
 		fmt.Fprintf(w, " (%d asked for)", r.MergesAsked)
+	}
+	if r.Reshapes > 0 {
+		fmt.Fprintf(w, ", %s splits and merges among the accounts", whole(r.Reshapes))
 	}
 	if r.Ranges > 0 {
 		fmt.Fprintf(w, ", %s left", plural(r.Ranges, "range"))

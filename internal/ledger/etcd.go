@@ -126,7 +126,7 @@ func (e *etcdStore) read(ctx context.Context, key []byte, at int64, opts ...clie
 }
 
 // Sender implements Store.
-func (e *etcdStore) Sender(int) Sender { return e }
+func (e *etcdStore) Sender(_, _ int) Sender { return e }
 
 // Flush implements Sender.
 func (e *etcdStore) Flush() {}

@@ -55,7 +55,7 @@ func (f *fake) commits(fault string, key []byte) bool {
 
 func delay() { time.Sleep(rand.N(4 * time.Millisecond)) }
 
-func (f *fake) Sender(int) Sender { return f }
+func (f *fake) Sender(_, _ int) Sender { return f }
 
 func (f *fake) Flush() {}
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/seamkv/seam/internal/ledger/oracle"
@@ -40,6 +41,7 @@ type layout struct {
 	shard, shards int64
 	first, count  int64 // the shard's accounts
 	spanEntries   int64
+	large         float64
 	earlier       int64 // how many runs of the seed came before this one
 }
 
@@ -48,7 +50,7 @@ func newLayout(c Config) layout {
 	first := c.Accounts * shard / shards
 	return layout{
 		prefix: []byte(Prefix(c.Seed)), seed: mix(c.Seed), shard: shard, shards: shards,
-		first: first, count: c.Accounts*(shard+1)/shards - first, spanEntries: int64(c.spanEntries()),
+		first: first, count: c.Accounts*(shard+1)/shards - first, spanEntries: int64(c.spanEntries()), large: c.Large,
 	}
 }
 
@@ -124,19 +126,48 @@ func (l *layout) parseKey(key []byte) (k oracle.Key, ok bool) {
 // letters that spell n, then noise that depends on the seed, the key and n. So
 // any change to a value shows, and nothing needs to be remembered.
 func (l *layout) appendValue(b []byte, k oracle.Key, n int64) []byte {
-	x := mix(mix(l.seed+uint64(l.shard)<<48+uint64(k)) + uint64(n))
-	end := len(b) + minValue + int(x%(maxValue-minValue+1))
-	for shift := 28; shift >= 0; shift -= 4 {
-		b = append(b, 'a'+byte(n>>shift&15))
-	}
+	x, size := l.valueOf(k, n)
+	end := len(b) + size
+	b = binary.LittleEndian.AppendUint64(slices.Grow(b, size+8), spell(n))
 	for len(b) < end {
 		x += golden
-		b = binary.LittleEndian.AppendUint64(b, mix(x)&0x3f3f3f3f3f3f3f3f+0x3030303030303030)
+		b = binary.LittleEndian.AppendUint64(b, noise(x))
 	}
 	return b[:end]
 }
 
-// valueRoom is the capacity that appendValue needs.
+// isValue reports whether appendValue would give a text.
+func (l *layout) isValue(text []byte, k oracle.Key, n int64) bool {
+	x, size := l.valueOf(k, n)
+	if len(text) != size {
+		return false
+	}
+	word := spell(n)
+	for ; len(text) >= 8; text = text[8:] {
+		if binary.LittleEndian.Uint64(text) != word {
+			return false
+		}
+		x += golden
+		word = noise(x)
+	}
+	return bytes.HasPrefix(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), word), text)
+}
+
+func (l *layout) valueOf(k oracle.Key, n int64) (noiseFrom uint64, size int) {
+	x := mix(mix(l.seed+uint64(l.shard)<<48+uint64(k)) + uint64(n))
+	return x, valueSize(x, l.large)
+}
+
+func spell(n int64) (letters uint64) {
+	for i := range 8 {
+		letters |= uint64('a'+n>>(28-4*i)&15) << (8 * i)
+	}
+	return letters
+}
+
+func noise(x uint64) uint64 { return mix(x)&0x3f3f3f3f3f3f3f3f + 0x3030303030303030 }
+
+// valueRoom is the capacity that appendValue needs, unless the value is large.
 const valueRoom = maxValue + 8
 
 var errMissing = errors.New("a loaded key is missing")
@@ -153,20 +184,19 @@ func (l *layout) seen(k oracle.Key, item Item) (oracle.Seen, error) {
 		return oracle.Seen{}, nil
 	}
 	var (
-		room [valueRoom]byte
-		n    int64
-		want []byte
+		n       int64
+		written bool
 	)
 	if family == balance || family == house {
 		n, _ = strconv.ParseInt(string(item.Value), 10, 64)
-		want = strconv.AppendInt(room[:0], n, 10)
+		written = bytes.Equal(item.Value, strconv.AppendInt(make([]byte, 0, 20), n, 10))
 	} else {
 		for _, c := range item.Value[:min(8, len(item.Value))] {
 			n = n<<4 | int64(c-'a')&15
 		}
-		want = l.appendValue(room[:0], k, n)
+		written = l.isValue(item.Value, k, n)
 	}
-	if !bytes.Equal(item.Value, want) || n <= 0 && !loaded {
+	if !written || n <= 0 && !loaded {
 		return oracle.Seen{}, fmt.Errorf("the value %.24q was never written to this key", item.Value)
 	}
 	return oracle.Seen{Value: n, Modified: item.Modified}, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -143,15 +144,15 @@ func (r *run) fill(ctx context.Context, family int, from, to int64, batch *int64
 func (r *run) fillBatch(ctx context.Context, family int, from, n int64) error {
 	deadline, _ := ctx.Deadline()
 	reqs, errs := make([]Request, n), make([]error, n)
-	text := make([]byte, 0, n*(keyRoom+valueRoom))
+	const room = keyRoom + valueRoom
+	text := make([]byte, n*room)
 	var all sync.WaitGroup
 	all.Add(int(n))
-	sender := r.store.Sender(int(mix(uint64(from)) >> 40))
+	sender := r.store.Sender(int(mix(uint64(from))>>40), math.MaxInt)
 	for i := range reqs {
 		req, k := &reqs[i], oracle.NewKey(family, from+int64(i))
-		key := r.layout.appendKey(text, k)
+		key := r.layout.appendKey(text[i*room:i*room:(i+1)*room], k)
 		value := r.layout.appendValue(key[len(key):], k, 0)
-		text = value[len(value):]
 		*req = Request{Kind: Swap, Key: key, Value: value, Deadline: deadline}
 		sender.Send(req, func(res Result) {
 			if errs[i] = res.Err; res.Refused && !bytes.Equal(res.Item.Value, req.Value) {

@@ -18,12 +18,29 @@ type native struct {
 }
 
 // Sender implements Store.
-func (n native) Sender(number int) Sender { return batch{n.clients[number%len(n.clients)].NewBatch()} }
+func (n native) Sender(number, of int) Sender {
+	b := new(batches)
+	for i := number % len(n.clients); i < len(n.clients); i += min(of, len(n.clients)) {
+		b.each = append(b.each, n.clients[i].NewBatch())
+	}
+	return b
+}
 
-type batch struct{ *client.Batch }
+// batches gives requests to its clients in turn.
+type batches struct {
+	each []*client.Batch
+	next int
+}
+
+// Flush implements Sender.
+func (b *batches) Flush() {
+	for _, batch := range b.each {
+		batch.Flush()
+	}
+}
 
 // Send implements Sender.
-func (b batch) Send(req *Request, done func(Result)) {
+func (b *batches) Send(req *Request, done func(Result)) {
 	var op client.Op
 	var id client.WriteOption
 	if req.ID != "" {
@@ -46,7 +63,10 @@ func (b batch) Send(req *Request, done func(Result)) {
 	if req.done = done; req.answered == nil {
 		req.answered = req.translate
 	}
-	b.Go(context.Background(), op, req.answered)
+	if b.next++; b.next == len(b.each) {
+		b.next = 0
+	}
+	b.each[b.next].Go(context.Background(), op, req.answered)
 }
 
 func (req *Request) translate(r client.Result, err error) {

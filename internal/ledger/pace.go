@@ -81,6 +81,10 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	if r.Archive {
 		work.Go(func() { r.archive.run(ctx, sending) })
 	}
+	var failedReshapes int64
+	if r.ReshapeRate > 0 {
+		work.Go(func() { report.Reshapes, failedReshapes = r.reshape(ctx, sending, start) })
+	}
 	work.Wait()
 	report.Driver = cost.since()
 	report.Seconds = min(r.Duration, r.now()-start).Seconds()
@@ -91,7 +95,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	report.Started = r.began.Add(start)
 	report.Ranges, report.Merges = r.mergeCounter.result()
 	report.ArchivedSpans, report.MergesAsked = r.archive.archived.Load(), r.archive.asked.Load()
-	report.measure(r.monitor.result(), r.archive.failed.Load())
+	report.measure(r.monitor.result(), r.archive.failed.Load()+failedReshapes)
 	report.Minutes, report.Periods = r.monitor.minutes, r.monitor.periods
 }
 
@@ -109,7 +113,7 @@ func (r *run) newLanes() []*lane {
 	add := func(rate float64) *lane {
 		i := len(lanes)
 		lanes = append(lanes, &lane{
-			run: r, index: i, rate: rate, sender: r.store.Sender(i),
+			run: r, index: i, rate: rate, sender: r.store.Sender(i, n),
 			books:    books{tally: newTally(), noted: make(chan struct{}, 1)},
 			rand:     rand.New(rand.NewPCG(r.layout.seed, mix(uint64(int(r.layout.driver())<<16+i)))),
 			accounts: zipf.New(r.Accounts, r.Skew, r.layout.seed),
@@ -141,7 +145,7 @@ func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 		if !l.choose(o) {
 			continue
 		}
-		due := time.Duration(next)
+		due := start + l.due(time.Duration(next)-start)
 		for ; due > now && ctx.Err() == nil; now = l.now() {
 			if now = l.now(); due > now {
 				l.flush()

@@ -28,6 +28,8 @@ type Report struct {
 	// did not come by themselves within Config.MergeAfter.
 	Merges      int   `json:"merges"`
 	MergesAsked int64 `json:"merges_asked"`
+	// Reshapes counts the splits and merges of Shape.ReshapeRate.
+	Reshapes int64 `json:"reshapes,omitempty"`
 
 	Latencies
 	// Minutes has the latencies from the start of the traffic to the end of each minute.
@@ -229,6 +231,7 @@ func (r *Report) add(o *Report) {
 	r.Merges += o.Merges // only the first shard counts merges and ranges
 	r.Ranges += o.Ranges
 	r.MergesAsked += o.MergesAsked
+	r.Reshapes += o.Reshapes
 	r.ArchivedSpans += o.ArchivedSpans
 	r.VerifiedKeys += o.VerifiedKeys
 	r.House = r.House.plus(o.House)

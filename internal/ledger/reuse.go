@@ -21,6 +21,9 @@ const maxRuns = 999
 // an earlier run under the same prefix would look like wrong answers.
 func (r *run) enrol(ctx context.Context) error {
 	shape := fmt.Appendf(nil, "%d accounts in %d shards, ", r.Accounts, r.Shards)
+	if r.Large > 0 {
+		shape = fmt.Appendf(nil, "%v of the values large, %s", r.Large, shape)
+	}
 	mine := append(bytes.Clone(shape), r.began.String()...)
 	for l := &r.layout; l.earlier < maxRuns; l.earlier++ {
 		res, err := r.ask(ctx, Request{Kind: Swap, Key: l.named("shard/", l.driver()), Value: mine})

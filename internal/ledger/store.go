@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/seamkv/seam/client"
@@ -11,8 +12,8 @@ import (
 // only order each key's versions, and name states that can be read later: etcd's
 // revisions will do.
 type Store interface {
-	// Sender returns a way for one goroutine to send. Those of different numbers may have connections of their own.
-	Sender(number int) Sender
+	// Sender returns a way to send for one of so many goroutines, which share the connections out.
+	Sender(number, of int) Sender
 	// Scan returns all of a span as it was at a timestamp. If at is 0, any will do
 	// that holds every write acknowledged before the call: the ledger needs no more.
 	Scan(ctx context.Context, start, end []byte, at int64) (items []Item, ts int64, err error)
@@ -106,7 +107,7 @@ type Item struct {
 func (r *run) call(ctx context.Context, req Request) (Result, error) {
 	req.Deadline, _ = ctx.Deadline()
 	done := make(chan Result, 1)
-	sender := r.store.Sender(0)
+	sender := r.store.Sender(0, math.MaxInt)
 	sender.Send(&req, func(res Result) { done <- res })
 	sender.Flush()
 	select {

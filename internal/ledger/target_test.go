@@ -17,7 +17,7 @@ func TestAgainstSeam(t *testing.T) {
 			c := small()
 			c.Rate, c.Duration, c.Ranges, c.MergeAfter = 500, 3*time.Second, 3, time.Millisecond
 			c.ArchiveRate, c.Timeout, c.RequestIDs = 2, time.Minute, !etcd
-			r, err := Target{Endpoints: cluster.Endpoints(), Etcd: etcd}.Run(t.Context(), c)
+			r, err := Target{Endpoints: cluster.Endpoints(), Etcd: etcd, Clients: 3}.Run(t.Context(), c)
 			if err != nil {
 				t.Fatal(err)
 			}

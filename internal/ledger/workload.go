@@ -62,6 +62,7 @@ type Config struct {
 	//
 	// It is off by default, as the main job has no feed. Set it to measure what one costs (journal/decisions/feed.md).
 	Feed bool
+	Shape
 
 	// Rate is in requests a second. At 0 the loop is closed, and Concurrency
 	// requests are kept in flight.
@@ -146,6 +147,9 @@ func (c Config) Validate() error {
 		{0 <= c.Rate && c.Rate <= 1e9, "the rate must be from 0 to a billion"},
 		{0 <= c.HotRate && c.HotRate <= 1e9, "the hot key's rate must be from 0 to a billion"},
 		{!c.Feed || c.Shards == 1 && !c.RequestIDs, "a feed can be checked only with one shard, and without request IDs"},
+		{0 <= c.Large && c.Large <= 1, "the share of large values must be from 0 to 1"},
+		{c.Burst == 0 || 1 <= c.Burst && c.Burst <= 1000 && c.Rate > 0, "a burst must have from 1 to 1,000 times the rate, and needs an open loop"},
+		{c.ReshapeRate == 0 || 0.001 <= c.ReshapeRate && c.ReshapeRate <= 10_000, "there may be from 0.001 to 10,000 splits and merges a second"},
 		{c.Concurrency > 0, "the concurrency must be positive"},
 		{c.Duration > 0 && c.Timeout > 0, "the duration and the timeout must be positive"},
 		{c.Period == 0 || c.Period >= time.Second, "a period must last a second or more"},
@@ -187,6 +191,8 @@ type run struct {
 func Run(ctx context.Context, cfg Config, store Store, ranges Ranges) (*Report, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
+	} else if cfg.ReshapeRate > 0 && ranges == nil {
+		return nil, errors.New("this store has no ranges to split and merge")
 	}
 	r := &run{Config: cfg, store: store, ranges: ranges, layout: newLayout(cfg), began: time.Now()}
 	r.oracle = oracle.New(r.now)

@@ -250,7 +250,7 @@ type stalling struct {
 	stall time.Duration
 }
 
-func (s *stalling) Sender(int) Sender { return s }
+func (s *stalling) Sender(_, _ int) Sender { return s }
 
 func (s *stalling) Send(req *Request, done func(Result)) {
 	if req.At != 0 {
