@@ -7,6 +7,8 @@ package backupapi
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -99,6 +101,8 @@ func (r *round) requireAlone(ctx context.Context) error {
 			stranger, verdict = i, status.Error(codes.AlreadyExists, writtenByACopy(n))
 		} else if by == forgotten { // it may be a copy's, so a restore must ask too
 			stranger, verdict = i, cmp.Or(verdict, status.Errorf(codes.AlreadyExists, "the cluster no longer knows whether it wrote %s there, or a copy of it did; back it up to a new place", n.File()))
+		} else if by == unreadable {
+			stranger, verdict = i, cmp.Or(verdict, status.Errorf(codes.AlreadyExists, "%s is archived or damaged, and this cluster has no record of it, so a copy may have written it; back up to a new place", n.File()))
 		} else if by == unproven {
 			through, _ := q.proof()
 			stranger, verdict = slices.IndexFunc(names, func(n backup.Name) bool { return n.Timestamp > through }), cmp.Or(verdict, needsAdoption(n))
@@ -152,13 +156,15 @@ func (r *round) inquire(ctx context.Context) (*inquiry, error) {
 type origin int
 
 const (
-	// nobody is that of the round's own, and of one that has been lost.
+	// nobody is that of the round's own, and of one that has been deleted.
 	nobody origin = iota
 	thisCluster
 	aCopy
 	forgotten
 	// unproven is that of an earlier release's, of which the cluster's records say nothing.
 	unproven
+	// unreadable is that of one which is archived or damaged, and whose time the cluster's records do not name.
+	unreadable
 )
 
 func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
@@ -166,8 +172,13 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
 		return nobody, nil
 	}
 	switch m, err := backup.ReadNamed(ctx, q.bucket, n); {
-	case backup.Lost(err):
+	case errors.Is(err, fs.ErrNotExist):
 		return nobody, nil
+	case backup.Lost(err): // only its name is left to go by
+		if through, err := q.proof(); err != nil || n.Timestamp > through && !q.authors.Ran(n.Timestamp) {
+			return unreadable, err
+		}
+		return thisCluster, nil
 	case err != nil:
 		return nobody, err
 	case m.Author == 0:

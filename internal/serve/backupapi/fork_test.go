@@ -3,6 +3,8 @@ package backupapi
 import (
 	"context"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -13,6 +15,8 @@ import (
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
+	"github.com/seamkv/seam/internal/testing/fakes3"
 )
 
 func writeFull(t *testing.T, b backup.Bucket, at int64, author uint32) {
@@ -160,4 +164,32 @@ func TestCopyWhoseParentsWerePrunedRecordsAFork(t *testing.T) {
 	r := roundBesideALaterBackup(t, job, backup.Name{Since: 10, Timestamp: 40})
 	r.restsOn = []string{backup.Name{Timestamp: 10}.File()}
 	r.requireEnd(t, r.checkPlace(t.Context()), codes.AlreadyExists, 10)
+}
+
+// The cluster's own author had rounds at 10 and 12, and gave the second up. Whoever wrote at 15, it was not this cluster.
+func TestArchivedManifestIsJudgedByItsName(t *testing.T) {
+	for _, setting := range fakes3.Env {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
+	for last, want := range map[int64]struct {
+		code codes.Code
+		fork backup.Fork
+	}{10: {codes.OK, 0}, 15: {codes.AlreadyExists, 10}} {
+		server := fakes3.Start(false)
+		defer server.Close()
+		authors := new(backup.Authors)
+		authors.Note(3, "/p", 10)
+		authors.Note(3, "/p", 12)
+		r := firstRound(authors)
+		var err error
+		if r.bucket, err = place.Open(server.Place("p")); err != nil {
+			t.Fatal(err)
+		}
+		for _, at := range slices.Compact([]int64{5, 10, last}) {
+			writeFull(t, r.bucket, at, 3)
+			server.Archive("p/"+backup.Name{Timestamp: at}.File(), "GLACIER")
+		}
+		r.requireEnd(t, r.requireAlone(t.Context()), want.code, want.fork)
+	}
 }

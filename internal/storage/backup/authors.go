@@ -39,6 +39,11 @@ func (all *Authors) Began(at int64) bool {
 	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at })
 }
 
+// Ran is Began for the round before too, which is the author's last manifest if the latest round was given up.
+func (all *Authors) Ran(at int64) bool {
+	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at || w.Through-w.Gap == at })
+}
+
 // Note records an author's round. The oldest makes room for it, unless some place has many.
 func (all *Authors) Note(id uint32, place string, at int64) {
 	noted := &Author{Id: id, Place: uint32(hashOf([]byte(place))), Through: at}
