@@ -15,6 +15,8 @@ import (
 //		Item
 //		// Deleted means that the key lost its value. The item then has only Key and Modified.
 //		Deleted bool
+//		// Archived means that it was deleted by "seam archive" or a [Txn.Archival]. A mirror that keeps history should keep the key.
+//		Archived bool
 //		// Previous is what the key held until then, if it had a value and [WatchOptions] asked for it.
 //		Previous *Item
 //

@@ -1,14 +1,15 @@
 #!/bin/bash
-# Loads GIGABYTES into a running cluster, deletes them all at once under the ledger's
+# Loads GIGABYTES into a running cluster, archives them under the ledger's
 # traffic, and reports what that costs in the SECONDS that follow.
 #
 #   archival.sh OUT GIGABYTES SECONDS ADDRESS...
 #
 # List every server; each one's HTTP port is one above its address's, as servers.sh
-# has it. With 0 gigabytes it deletes what an earlier run with 0 seconds has loaded.
+# has it. With 0 gigabytes it archives what an earlier run with 0 seconds has loaded.
 #
+# TO is the place for the archive (OUT/archive), which needs room for about half the gigabytes.
 # PAUSE and RESUME are commands that stop and continue one server, which must not be
-# the first. It is away from just before the delete for AWAY seconds (100), so it misses
+# the first. It is away from just before the archival for AWAY seconds (100), so it misses
 # the first merges and returns while the deleted data is still history. RATE is the
 # traffic in requests a second (5000). SEAM names the program. Details are kept in OUT.
 #
@@ -57,7 +58,7 @@ before=$(ranges)
 sleep 1
 eval "${PAUSE:-}"
 deleted=$EPOCHREALTIME
-"$seam" del-range ledger/1/ ledger/10 --timeout 5m >/dev/null
+"$seam" archive --prefix ledger/1/ --to "${TO:-$out/archive}" >"$out/archive.log"
 if [[ ${PAUSE:-} ]]; then
 	sleep "${AWAY:-100}"
 	eval "$RESUME"
@@ -65,7 +66,7 @@ fi
 status=0
 wait $traffic || status=$?
 
-echo "$before became $(ranges). Sizes are in MB, and times in seconds after the delete."
+echo "$before became $(ranges). Sizes are in MB, and times in seconds after the archival began."
 # The space counts as back once nine tenths of all that comes back has.
 awk -v deleted="$deleted" '
 	function report(   i, back) {

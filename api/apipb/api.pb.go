@@ -896,9 +896,11 @@ func (x *WatchResponse) GetPosition() string {
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the key was deleted, it has only the key and modified.
-	Item          *Item `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
-	Deleted       bool  `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Previous      *Item `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	Item     *Item `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	Deleted  bool  `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Previous *Item `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The key was deleted because it was moved to an archive. A mirror that keeps history should keep it.
+	Archived      bool `protobuf:"varint,4,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +954,13 @@ func (x *Change) GetPrevious() *Item {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *Change) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
 }
 
 // Compares one property of a key, on the left, with an operand. Exactly one operand is set.
@@ -3058,11 +3067,12 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\x03R\n" +
 	"checkpoint\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\tR\bposition\"x\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\"\x94\x01\n" +
 	"\x06Change\x12%\n" +
 	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemR\x04item\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12-\n" +
-	"\bprevious\x18\x03 \x01(\v2\x11.seam.api.v1.ItemR\bprevious\"\xbd\x02\n" +
+	"\bprevious\x18\x03 \x01(\v2\x11.seam.api.v1.ItemR\bprevious\x12\x1a\n" +
+	"\barchived\x18\x04 \x01(\bR\barchived\"\xbd\x02\n" +
 	"\n" +
 	"Comparison\x12<\n" +
 	"\brelation\x18\x01 \x01(\x0e2 .seam.api.v1.Comparison.RelationR\brelation\x12\x16\n" +

@@ -35,3 +35,6 @@ func JoinPlaces(own, wipe uint32) uint32 { return wipe<<16 | own }
 
 // SplitPlace reverses JoinPlaces. For any other place, wipe is 0.
 func SplitPlace(place uint32) (own, wipe uint32) { return place & 0xffff, place >> 16 }
+
+// ArchivalPlace is that of all the changes of an archival Txn. No Txn has so many steps. It is stored, so it must never change.
+const ArchivalPlace = 0xffff

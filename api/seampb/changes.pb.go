@@ -169,7 +169,7 @@ type Changes struct {
 	// If they were asked for, one for each of the versions, with no key. Its version is 0 if the key had no value.
 	Previous []*Item `protobuf:"bytes,11,rep,name=previous,proto3" json:"previous,omitempty"`
 	// For each of the versions, which step of an ordered Txn made it, counted from 1. Zeros at the end are left out.
-	// If an earlier step deleted the value that it replaces, the bits above the first 16 say which.
+	// If an earlier step deleted the value that it replaces, the bits above the first 16 say which. An archival Txn's have 0xffff.
 	Places  []uint32         `protobuf:"varint,13,rep,packed,name=places,proto3" json:"places,omitempty"`
 	Records []*RequestRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// Unless this is the span's last page, the next begins at this key, with this progress.

@@ -3056,7 +3056,9 @@ type RoutesResponse struct {
 	// The node that answers.
 	Process *Process `protobuf:"bytes,50,opt,name=process,proto3" json:"process,omitempty"`
 	// Set by a node that a salvage has ended, which names no route and no other node.
-	Ended         bool `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The cluster's version, as far as the node has heard. A node of release 0.3 leaves it out.
+	Version       uint32 `protobuf:"varint,700,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3145,6 +3147,13 @@ func (x *RoutesResponse) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *RoutesResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // HighWater says how far writes have got. Every acknowledged write is at or below the
@@ -3737,7 +3746,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\v_high_water\"G\n" +
 	"\aProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnationJ\x04\b\x03\x10\x04\"\xbd\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnationJ\x04\b\x03\x10\x04\"\xd8\x02\n" +
 	"\x0eRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x12.\n" +
 	"\taddresses\x18\x02 \x03(\v2\x10.seam.v1.AddressR\taddresses\x12\x10\n" +
@@ -3747,7 +3756,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"high_water\x18\x14 \x01(\v2\x12.seam.v1.HighWaterR\thighWater\x12*\n" +
 	"\aprocess\x182 \x01(\v2\x10.seam.v1.ProcessR\aprocess\x12\x14\n" +
-	"\x05ended\x18\x06 \x01(\bR\x05endedB\v\n" +
+	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
+	"\aversion\x18\xbc\x05 \x01(\rR\aversionB\v\n" +
 	"\t_admittedJ\x04\b\t\x10\n" +
 	"\"\xc5\x01\n" +
 	"\tHighWater\x12\x14\n" +

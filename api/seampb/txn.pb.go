@@ -233,7 +233,9 @@ type Txn struct {
 	// Its changes keep the order of its steps: see Changes.places. It counts from cluster version 3 on.
 	// With no request ID, it may then put a key that an earlier step deletes by a span with no end. The key's versions begin anew.
 	// Such a delete may also follow the put.
-	Ordered       bool `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Ordered bool `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// Its deletions move keys to an archive, and feeds say so. It counts from cluster version 4 on, unless it is ordered.
+	Archival      bool `protobuf:"varint,700,opt,name=archival,proto3" json:"archival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *Txn) GetWhole() bool {
 func (x *Txn) GetOrdered() bool {
 	if x != nil {
 		return x.Ordered
+	}
+	return false
+}
+
+func (x *Txn) GetArchival() bool {
+	if x != nil {
+		return x.Archival
 	}
 	return false
 }
@@ -906,7 +915,7 @@ var File_api_seampb_txn_proto protoreflect.FileDescriptor
 
 const file_api_seampb_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xbb\x02\n" +
+	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xd8\x02\n" +
 	"\x03Txn\x12&\n" +
 	"\x06checks\x18\x01 \x03(\v2\x0e.seam.v1.CheckR\x06checks\x12!\n" +
 	"\x04then\x18\x02 \x03(\v2\r.seam.v1.StepR\x04then\x12+\n" +
@@ -919,7 +928,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\tgenerated\x18e \x01(\bR\tgenerated\x12\x12\n" +
 	"\x04call\x18f \x01(\x06R\x04call\x12\x15\n" +
 	"\x05whole\x18\x96\x01 \x01(\bR\x05whole\x12\x18\n" +
-	"\aordered\x18\a \x01(\bR\aordered\"j\n" +
+	"\aordered\x18\a \x01(\bR\aordered\x12\x1b\n" +
+	"\barchival\x18\xbc\x05 \x01(\bR\barchival\"j\n" +
 	"\x05Check\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x120\n" +

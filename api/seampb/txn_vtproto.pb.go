@@ -32,6 +32,7 @@ func (m *Txn) CloneVT() *Txn {
 	r.Call = m.Call
 	r.Whole = m.Whole
 	r.Ordered = m.Ordered
+	r.Archival = m.Archival
 	if rhs := m.Checks; rhs != nil {
 		tmpContainer := make([]*Check, len(rhs))
 		for k, v := range rhs {
@@ -345,6 +346,9 @@ func (this *Txn) EqualVT(that *Txn) bool {
 	if this.Whole != that.Whole {
 		return false
 	}
+	if this.Archival != that.Archival {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -640,6 +644,18 @@ func (m *Txn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Archival {
+		i--
+		if m.Archival {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Whole {
 		i--
@@ -1298,6 +1314,9 @@ func (m *Txn) SizeVT() (n int) {
 	if m.Whole {
 		n += 3
 	}
+	if m.Archival {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1771,6 +1790,26 @@ func (m *Txn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Whole = bool(v != 0)
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archival", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Archival = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3341,6 +3380,26 @@ func (m *Txn) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Whole = bool(v != 0)
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archival", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Archival = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,8 +12,8 @@ import (
 	"github.com/seamkv/seam/internal/storage/place"
 )
 
-// placeCommand is a command that reads a backup's files itself, and so needs no cluster.
-func placeCommand(cmd *cobra.Command, run func(context.Context, *session, backup.Bucket, backup.Timeline) error) *cobra.Command {
+// filesCommand is a command that reads a place itself, and so needs no cluster.
+func filesCommand(cmd *cobra.Command, run func(context.Context, *session, []string) error) *cobra.Command {
 	s := new(session)
 	s.addFlags(cmd, 0)
 	for _, unused := range []string{"endpoints", "certs", "insecure", "timeout"} {
@@ -22,6 +22,14 @@ func placeCommand(cmd *cobra.Command, run func(context.Context, *session, backup
 	cmd.Args = usageArgs
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s.out, s.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		return s.explain(cmd.Context(), run(cmd.Context(), s, args))
+	}
+	return cmd
+}
+
+// placeCommand is a filesCommand whose argument is a place with backups.
+func placeCommand(cmd *cobra.Command, run func(context.Context, *session, backup.Bucket, backup.Timeline) error) *cobra.Command {
+	return filesCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		name, err := place.Parse(args[0])
 		if err != nil {
 			return invalid(err)
@@ -30,16 +38,15 @@ func placeCommand(cmd *cobra.Command, run func(context.Context, *session, backup
 		var broken *backup.Break
 		bucket, err := place.Open(name)
 		if err == nil {
-			timeline, broken, err = backup.ReadTimelineAndBreak(cmd.Context(), bucket)
+			timeline, broken, err = backup.ReadTimelineAndBreak(ctx, bucket)
 		}
 		if err != nil {
 			return fmt.Errorf("cannot read %s: %w", name, err)
 		} else if broken != nil && cmd.Name() == "list" { // the others fail with it
 			fmt.Fprintf(s.err, "warning: %v\n", broken)
 		}
-		return s.explain(cmd.Context(), run(cmd.Context(), s, bucket, timeline))
-	}
-	return cmd
+		return run(ctx, s, bucket, timeline)
+	})
 }
 
 // stretchJSON is some times that can all be restored.

@@ -98,7 +98,7 @@ func (t table) row(cells ...any) {
 var controls = regexp.MustCompile(`\p{Cc}`)
 
 // plural returns, say, "1 range" or "8,000 ranges".
-func plural[N int | uint32 | uint64](n N, noun string) string {
+func plural[N int | int64 | uint32 | uint64](n N, noun string) string {
 	if n != 1 {
 		noun += "s"
 	}

@@ -88,6 +88,8 @@ func (p *changePrinter) print(batch client.ChangeBatch) error {
 		switch p.checkpoint = 0; {
 		case p.json:
 			p.Write(rows.AppendChange(p.AvailableBuffer(), c))
+		case c.Archived:
+			fmt.Fprintf(p, "%d\tarchive\t%s\n", c.Modified, keys.Escape(c.Key))
 		case c.Deleted:
 			fmt.Fprintf(p, "%d\tdelete\t%s\n", c.Modified, keys.Escape(c.Key))
 		default:

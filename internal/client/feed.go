@@ -39,6 +39,8 @@ type Change struct {
 	Item
 	// Deleted means that the key lost its value. The item then has only Key and Modified.
 	Deleted bool
+	// Archived means that it was deleted by "seam archive" or a [Txn.Archival]. A mirror that keeps history should keep the key.
+	Archived bool
 	// Previous is what the key held until then, if it had a value and [WatchOptions] asked for it.
 	Previous *Item
 
@@ -251,6 +253,7 @@ func changesOf(list []feed.Change) []Change {
 		if changes[i] = (Change{Item: itemOf(c.Item.Key, c.Item), Deleted: c.Item.Deleted(), place: c.Place}); c.Previous != nil {
 			changes[i].Previous = new(itemOf(c.Item.Key, c.Previous))
 		}
+		changes[i].Archived = changes[i].Deleted && c.Place == seampb.ArchivalPlace
 	}
 	return changes
 }

@@ -60,7 +60,7 @@ func (c *Client) transact(ctx context.Context, t *seampb.Txn, asked time.Duratio
 	}{}
 	own := &both.own
 	own.Checks, own.Then, own.Otherwise, own.RequestId, own.Date, own.Whole = t.Checks, t.Then, t.Otherwise, t.RequestId, t.Date, t.Whole
-	own.Ordered = t.Ordered
+	own.Ordered, own.Archival = t.Ordered, t.Archival
 	if both.Txn, own.Call = own, max(rand.Uint64(), 1); len(t.RequestId) == 0 && t.Date == 0 {
 		own.RequestId = generateID(t)
 		own.Generated = own.RequestId != nil

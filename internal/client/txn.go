@@ -25,6 +25,7 @@ type Txn struct {
 	otherwise int
 	hasElse   bool
 	whole     bool
+	archival  bool
 	err       error
 }
 
@@ -154,6 +155,12 @@ func (t *Txn) Else() *Txn {
 // So it may fail with [ErrReadsTooLarge] and change nothing, but never with [ErrReadsLost].
 func (t *Txn) LimitReads() *Txn {
 	t.whole = true
+	return t
+}
+
+// Archival says that the keys which the transaction deletes are saved elsewhere. A feed gives those deletions as [Change.Archived].
+func (t *Txn) Archival() *Txn {
+	t.archival = true
 	return t
 }
 

@@ -346,6 +346,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A backup counted in a folder that was not synced](bug-backup-folder-not-synced.md) | |
 | [A backup of request IDs never ended](bug-backup-of-request-ids-never-ends.md) | |
 | [A backup succeeded on top of a lost data file](bug-backup-on-a-lost-data-file.md) | |
+| [An archived manifest hid a fork](bug-archived-manifest-hid-a-fork.md) | |
 | [A node without the mount backed up to its own disk](bug-backup-to-one-nodes-own-disk.md) | |
 | [The backup of a busy key to S3 exhausted the memory of three nodes](bug-busy-key-exhausts-memory.md) | |
 | [Credentials for S3 that could not be used were called absent](bug-credentials-said-to-be-absent.md) | |

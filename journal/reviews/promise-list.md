@@ -202,3 +202,4 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P195 | A range that wants five replicas, and must stay at three, spreads those over the zones. | *`TestAnyRangeComesToItsPolicy`* |
 | P196 | A range's load counts bytes and scanned keys. Emptied ranges merge though scans cross them. | *`TestLoadIsCountedByCost`*, *`TestRangesMergeThoughScansPassThroughThem`* |
 | P197 | The programs in `examples/` never pay twice, even after `request.keep`. | *`TestNoExamplePaysAgainOnceItsIDIsForgotten`* |
+| P220 | An archival deletes only versions that it has read back from its place, whenever it is killed and whatever is written meanwhile. A feed marks just those deletions. | `archive`; *`TestLateWritesStayAndFeedsMarkTheRest`*, *`TestRunThatStopsAfterAnyFileLosesNothing`*, *`TestNothingIsDeletedUnlessItIsReadBack`* |

@@ -39,7 +39,9 @@ func Append(to []byte, item client.Item) []byte { return append(appendItem(to, i
 
 // AppendChange appends a line of a feed. It spells keys and values as Append does, so that a feed can keep an export up to date.
 func AppendChange(to []byte, c client.Change) []byte {
-	if c.Deleted {
+	if c.Archived {
+		return fmt.Appendf(appendField(append(to, '{'), "key", c.Key), `,"deleted":true,"archived":true,"timestamp":"%d"}`+"\n", c.Modified)
+	} else if c.Deleted {
 		return fmt.Appendf(appendField(append(to, '{'), "key", c.Key), `,"deleted":true,"timestamp":"%d"}`+"\n", c.Modified)
 	}
 	return fmt.Appendf(appendItem(to, c.Item), `,"created":"%d","version":%d}`+"\n", c.Created, c.Version)

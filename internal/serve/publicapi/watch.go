@@ -107,7 +107,7 @@ func fitting(changes []client.Change) int {
 }
 
 func changeOf(change client.Change) *apipb.Change {
-	out := &apipb.Change{Item: itemOf(change.Item), Deleted: change.Deleted}
+	out := &apipb.Change{Item: itemOf(change.Item), Deleted: change.Deleted, Archived: change.Archived}
 	if change.Deleted {
 		out.Item.Value = nil
 	}

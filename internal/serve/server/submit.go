@@ -302,6 +302,7 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 		Process: members.Process(),
 	}
 	view, named := members.View(), map[uint64]bool{}
+	resp.Version = view.Version
 	if p := req.Vouch; p != nil && s.serving(members, members.Process().Store, nil) == nil {
 		m, _ := view.Member(p.Store)
 		resp.Admitted = new(m.Facts.GetIncarnation() == p.Incarnation && !m.Excluded)

@@ -19,7 +19,8 @@ const forkPrefix, adoptPrefix, holdPrefix = "fork-", "adopt-", "restoring-"
 // holdLasts is how long a restore that never ends keeps files from a prune.
 const holdLasts = 24 * time.Hour
 
-func writeMark(ctx context.Context, b Bucket, file string) error {
+// WriteMark creates an empty file, unless it exists.
+func WriteMark(ctx context.Context, b Bucket, file string) error {
 	if err := b.Create(ctx, file, func(io.Writer) error { return nil }); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -38,7 +39,7 @@ type Fork int64
 func (f Fork) file() string { return fmt.Sprintf("%s%019d", forkPrefix, int64(f)) }
 
 // Record is for the copy that finds the place taken.
-func (f Fork) Record(ctx context.Context, b Bucket) error { return writeMark(ctx, b, f.file()) }
+func (f Fork) Record(ctx context.Context, b Bucket) error { return WriteMark(ctx, b, f.file()) }
 
 // ReadFork returns a place's earliest, of those that no later time's adoption has lifted.
 func ReadFork(ctx context.Context, b Bucket) (f Fork, _ error) {
@@ -122,7 +123,7 @@ func (h Hold) Take(ctx context.Context, b Bucket, now time.Time) error {
 		return nil
 	}
 	file := fmt.Sprintf("%s%019d%s%d", holdPrefix, h.At, h.holder(), now.UnixNano())
-	if err := writeMark(context.WithoutCancel(ctx), b, file); ctx.Err() == nil { // only its answer shows that it cannot land later
+	if err := WriteMark(context.WithoutCancel(ctx), b, file); ctx.Err() == nil { // only its answer shows that it cannot land later
 		return err
 	}
 	// The restore has gone on without this write, and may have released its hold already.

@@ -212,10 +212,13 @@ func (r *Run) Change(leg int, room *[]byte) (_ seampb.Step_Kind, value []byte) {
 	return s.Kind, slices.Clip((*room)[from:])
 }
 
-// Place counts from 1 to the first step that changes a key, or a piece of a span that begins there. It is 0 unless the transaction is ordered.
+// Place counts from 1 to the first step that changes a key, or a piece of a span that begins there. It is 0 unless the transaction is ordered or archival.
 // If a put follows that step, it has both their places.
 func (r *Run) Place(key []byte, piece bool) (place uint32) {
 	p := r.plan
+	if p.Txn.Archival && !p.Txn.Ordered {
+		return seampb.ArchivalPlace
+	}
 	for i := 0; p.Txn.Ordered && i < len(p.steps); i++ {
 		switch s := p.steps[i]; {
 		case !p.changes(s, &r.Outcome, key) || piece && s.End == nil:

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/testing/fakes3"
+)
+
+func TestArchiveGoesToS3AndComesBackAsAnExport(t *testing.T) {
+	t.Parallel()
+	server := fakes3.Start(false)
+	defer server.Close()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.env = append(s.env, fakes3.Env...)
+	for i := range 100 {
+		s.stdin += fmt.Sprintf(`{"key":"j/%d","value":"é\"\n%[1]d"}`+"\n", i)
+	}
+	s.stdin += `{"key_base64":"ai//","value_base64":"/w=="}` + "\n" + `{"key":"j/empty","value":""}` + "\n" + `{"key":"k","value":"stays"}`
+	s.ok("import", "-")
+	to, export := server.Place("ledger"), s.ok("export", "--prefix", "j/")
+
+	s.fails(2, "--prefix is empty", "archive", "--prefix", "", "--to", to)
+	s.fails(2, "required", "archive", "--to", to)
+	s.fails(2, "not supported", "archive", "--prefix", "j/", "--to", "gs://bucket")
+	s.fails(1, "nothing has been archived", "archive", "cat", "--from", to)
+	server.Fail(func(r *http.Request) fakes3.Fault {
+		if r.Method == http.MethodGet {
+			return fakes3.Denied
+		}
+		return fakes3.None
+	})
+	s.fails(1, "does not give back", "archive", "--prefix", "j/", "--to", to)
+	s.prints(export, "export", "--prefix", "j/")
+
+	lost := map[string]bool{}
+	server.Fail(func(r *http.Request) fakes3.Fault {
+		if r.Method == http.MethodPut && !lost[r.URL.Path] {
+			lost[r.URL.Path] = true
+			return fakes3.AnswerLost
+		}
+		return fakes3.None
+	})
+	if got := decode[struct{ Keys int }](s, "keys timestamp", "archive", "--prefix", "j/", "--to", to); got.Keys != 102 {
+		t.Error(got)
+	}
+	s.prints("k\tstays\n", "scan", "", "")
+	s.prints("Archived 0 keys.\n", "archive", "--prefix", "j/", "--to", to)
+	s.prints(export, "archive", "cat", "--from", to, "--prefix", "j/")
+	for _, file := range server.Files() {
+		if !strings.HasSuffix(file, ".saved") {
+			server.Archive(file, "GLACIER")
+		}
+	}
+	s.fails(1, "since it is archived", "archive", "cat", "--from", to)
+}

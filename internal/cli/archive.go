@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/ops/archive"
+	"github.com/seamkv/seam/internal/ops/rows"
+	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
+)
+
+// archiveJSON is the result of "seam archive".
+type archiveJSON struct {
+	To        string `json:"to"`
+	Keys      int64  `json:"keys"`
+	Timestamp stamp  `json:"timestamp"`
+}
+
+// prefixOf reads the flag --prefix, which an unset variable must not turn into every key.
+func prefixOf(cmd *cobra.Command) ([]byte, error) {
+	prefix, err := bytesOf(cmd, cmd.Flag("prefix").Value.String())
+	switch {
+	case err == nil && len(prefix) == 0 && cmd.Flags().Changed("prefix"):
+		return nil, invalid(errors.New("--prefix is empty"))
+	case len(prefix) > keys.MaxKeySize:
+		return nil, invalid(fmt.Errorf("--prefix has %d bytes, and no key has over %d", len(prefix), keys.MaxKeySize))
+	}
+	return prefix, err
+}
+
+// placeOf opens the place that a flag names.
+func placeOf(cmd *cobra.Command, flag string) (name string, _ backup.Bucket, err error) {
+	if name, err = place.Parse(cmd.Flag(flag).Value.String()); err != nil {
+		return "", nil, invalid(fmt.Errorf("--%s: %w", flag, err))
+	}
+	bucket, err := place.Open(name)
+	return name, bucket, err
+}
+
+func newArchive() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "archive",
+		Short: "Move the keys of a prefix to a folder or to S3",
+		Long: `Save the keys of a prefix as they are now, read them back, and then delete just those.
+A key that is written meanwhile stays in the cluster, for the next run. A feed marks the
+deletions as archival. If the command is interrupted, run it again.
+
+This command writes the files, and not the nodes. A place can take any number of runs and
+prefixes. "seam archive cat" reads it. See docs/archive.md.`,
+		Example: "  seam archive --prefix jrnl/2027-01/ --to s3://archive/ledger",
+	}
+	keyCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, _ [][]byte) error {
+		prefix, err := prefixOf(cmd)
+		if err != nil {
+			return err
+		}
+		to, bucket, err := placeOf(cmd, "to")
+		if err != nil {
+			return err
+		} else if err := connect(ctx, c); err != nil {
+			return err
+		}
+		steps := s.steps()
+		result, err := archive.Run{Client: c, Place: bucket, Prefix: prefix, Progress: func(n int64) { steps.say(plural(n, "key") + " so far") }}.Do(ctx)
+		if steps.bar.clear(); err != nil && result.Keys > 0 {
+			return fmt.Errorf("%w; every key that was deleted is in the archive, and it is safe to run the command again", err)
+		} else if err != nil {
+			return err
+		}
+		return s.printApplied(archiveJSON{to, result.Keys, stamp(result.Timestamp)}, "Archived %s.", plural(result.Keys, "key"))
+	})
+	cmd.Flags().String("prefix", "", "archive the keys that begin with this `TEXT`")
+	cmd.Flags().String("to", "", "the `DIR` for the files, or s3://BUCKET/PREFIX")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("prefix"), cmd.MarkFlagRequired("to"), cmd.MarkFlagDirname("to")))
+	cmd.AddCommand(newArchiveCat())
+	return cmd
+}
+
+func newArchiveCat() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cat",
+		Short: "Print archived keys as JSON lines",
+		Long: `Print the archived keys in order, as "seam export" would have. It checks all that it reads,
+and needs no cluster. A key that was archived, and then created and archived again, has a
+line for each time, oldest first.`,
+		Example: "  seam archive cat --from s3://archive/ledger --prefix jrnl/2027-01/ | seam import -",
+	}
+	filesCommand(cmd, func(ctx context.Context, s *session, _ []string) error {
+		prefix, err := prefixOf(cmd)
+		if err != nil {
+			return err
+		}
+		from, bucket, err := placeOf(cmd, "from")
+		if err != nil {
+			return err
+		}
+		out := bufio.NewWriterSize(s.out, 256<<10)
+		if err := archive.Read(ctx, bucket, prefix, func(item client.Item) error {
+			_, err := out.Write(rows.Append(out.AvailableBuffer(), item))
+			return err
+		}); err != nil {
+			return fmt.Errorf("cannot print all of %s: %w", from, err)
+		}
+		return out.Flush()
+	})
+	cmd.Flags().String("prefix", "", "print only the keys that begin with this `TEXT`")
+	cmd.Flags().String("from", "", "the `DIR` with the files, or s3://BUCKET/PREFIX")
+	cmd.Flags().Bool("escaped", false, `read \xNN in --prefix as a byte`)
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagDirname("from")))
+	return cmd
+}

@@ -1,0 +1,166 @@
+// Package archive moves the keys of a prefix out of a live cluster, into a place.
+//
+// A run takes the keys as they were at one timestamp, a part at a time. It writes the part to a file, reads that back,
+// and only then deletes its keys, on the condition that none has been put since the timestamp (R43).
+// Nothing else is remembered. A run that is killed leaves keys that are saved twice at worst, and Read gives those once.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+const (
+	// A part ends with the page that takes it to partBytes, where each key counts for keyBytes more.
+	partBytes, keyBytes = 16 << 20, 64
+	// partsAtOnce hides the round trips to S3.
+	partsAtOnce = 3
+)
+
+// Run is one archival.
+type Run struct {
+	Client *client.Client
+	Place  backup.Bucket
+	Prefix []byte
+	// Progress, unless it is nil, is told how many keys have been read.
+	Progress func(keys int64)
+	// PartBytes is for tests.
+	PartBytes int
+}
+
+// Result says that the prefix had Keys keys at Timestamp. They are saved. They are deleted too, unless they were put again meanwhile.
+type Result struct{ Keys, Timestamp int64 }
+
+// Do may be interrupted at any point, and may run beside other runs.
+func (r Run) Do(ctx context.Context) (Result, error) {
+	if v, err := client.ClusterVersion(ctx, r.Client); err != nil {
+		return Result{}, err
+	} else if v < version.Four {
+		return Result{}, fmt.Errorf(`%w: an earlier release would not mark the deletions as archival, so finish the upgrade with "seam upgrade"`, client.ErrRefused)
+	}
+	rest := keys.Prefix(r.Prefix)
+	at, err := r.snapshot(ctx, rest)
+	if err != nil {
+		return Result{}, err
+	} else if err := backup.WriteMark(ctx, r.Place, placeMark); err != nil {
+		return Result{}, fmt.Errorf("cannot write to the place: %w", err)
+	}
+	result := Result{Timestamp: at}
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.SetLimit(partsAtOnce)
+	for more := true; more && err == nil; {
+		var part []client.Item
+		// Once the history is gone, a later snapshot still has every key that has not been written since.
+		if part, more, err = r.read(ctx, rest, at, result.Timestamp); errors.Is(err, client.ErrTooOld) {
+			at, err = r.snapshot(ctx, rest)
+			at, more = max(at, result.Timestamp), true
+		} else if len(part) > 0 {
+			parts.Go(func() error { return r.move(ctx, part, result.Timestamp) })
+			if rest.Start, result.Keys = spanOf(part).End, result.Keys+int64(len(part)); r.Progress != nil {
+				r.Progress(result.Keys)
+			}
+		}
+	}
+	if failed := parts.Wait(); failed != nil {
+		return result, failed
+	}
+	return result, err
+}
+
+// snapshot returns a timestamp that has every write to a span which was acknowledged before.
+func (r Run) snapshot(ctx context.Context, span keys.Span) (int64, error) {
+	page, err := r.Client.Scan(ctx, span.Start, span.End, client.Snapshot(), client.ForPaging(), client.KeysOnly(), client.Limit(1))
+	return page.Timestamp, err
+}
+
+// read returns the first part of a span, less the keys that were put after some time.
+func (r Run) read(ctx context.Context, span keys.Span, at, through int64) (part []client.Item, more bool, _ error) {
+	room := partBytes
+	if r.PartBytes != 0 {
+		room = r.PartBytes
+	}
+	for item, err := range r.Client.Iterate(ctx, span.Start, span.End, client.AtConfirmed(at)) {
+		if err != nil {
+			return nil, false, err
+		} else if room <= 0 {
+			return part, true, nil
+		} else if item.Modified <= through {
+			part, room = append(part, item), room-len(item.Key)-len(item.Value)-keyBytes
+		}
+	}
+	return part, false, nil
+}
+
+func spanOf(items []client.Item) keys.Span {
+	return keys.Span{Start: items[0].Key, End: keys.Next(items[len(items)-1].Key)}
+}
+
+func (r Run) move(ctx context.Context, part []client.Item, at int64) error {
+	if err := r.save(ctx, part, at); err != nil {
+		return err
+	}
+	for piece := range slices.Chunk(part, pieceKeys) {
+		if err := (sweep{r.Client, at}).delete(ctx, []keys.Span{spanOf(piece)}, len(piece)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// save returns once the place gives a part back, and has a receipt by which its loss would show.
+func (r Run) save(ctx context.Context, part []client.Item, at int64) error {
+	from, _ := client.ParsePosition(client.PositionAt(r.Client, at)) // the client knows its cluster by now
+	file, bounds := nameOf(r.Prefix, from.Cluster, at, rand.Text()[:16]).file, spanOf(part)
+	_, err := backup.WriteFile(ctx, r.Place, file, func(w *backup.Writer) error {
+		w.Begin(&backup.Span{Start: bounds.Start, End: bounds.End, Timestamp: at})
+		var version seampb.Item
+		for _, item := range part {
+			version.Key, version.Value, version.Modified, version.Created, version.Version = item.Key, item.Value, item.Modified, item.Created, item.Version
+			if err := w.Put(&version); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	// The name is new, so it is taken only if S3 had the request twice. What it holds is checked either way.
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("cannot write to the place: %w", err)
+	}
+	if err := r.readBack(ctx, file, part); err != nil {
+		return fmt.Errorf("the place does not give back what was written there: %w", err)
+	}
+	return backup.WriteMark(ctx, r.Place, file+receiptSuffix)
+}
+
+// readBack reads a file as Read will.
+func (r Run) readBack(ctx context.Context, file string, part []client.Item) error {
+	span, err := spanIn(ctx, r.Place, file)
+	if err != nil {
+		return err
+	}
+	for got, err := range itemsIn(ctx, r.Place, span) {
+		if err != nil {
+			return err
+		} else if len(part) == 0 || !bytes.Equal(got.Key, part[0].Key) || !bytes.Equal(got.Value, part[0].Value) || got.Modified != part[0].Modified {
+			return fmt.Errorf("%s has another version of %q", file, got.Key)
+		}
+		part = part[1:]
+	}
+	if len(part) > 0 {
+		return fmt.Errorf("%s lacks %q", file, part[0].Key)
+	}
+	return nil
+}
