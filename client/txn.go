@@ -114,3 +114,8 @@ func (t *Txn) Else() *Txn {
 func (t *Txn) LimitReads() *Txn {
 	return (*Txn)((*impl.Txn)(t).LimitReads())
 }
+
+// Archival says that the keys which the transaction deletes are saved elsewhere. A feed gives those deletions as [Change.Archived].
+func (t *Txn) Archival() *Txn {
+	return (*Txn)((*impl.Txn)(t).Archival())
+}

@@ -68,14 +68,16 @@ class BatchGetResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ..., results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ...) -> None: ...
 
 class Change(_message.Message):
-    __slots__ = ["deleted", "item", "previous"]
+    __slots__ = ["archived", "deleted", "item", "previous"]
+    ARCHIVED_FIELD_NUMBER: _ClassVar[int]
     DELETED_FIELD_NUMBER: _ClassVar[int]
     ITEM_FIELD_NUMBER: _ClassVar[int]
     PREVIOUS_FIELD_NUMBER: _ClassVar[int]
+    archived: bool
     deleted: bool
     item: Item
     previous: Item
-    def __init__(self, item: _Optional[_Union[Item, _Mapping]] = ..., deleted: bool = ..., previous: _Optional[_Union[Item, _Mapping]] = ...) -> None: ...
+    def __init__(self, item: _Optional[_Union[Item, _Mapping]] = ..., deleted: bool = ..., previous: _Optional[_Union[Item, _Mapping]] = ..., archived: bool = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ["replayed", "results", "succeeded", "timestamp"]
