@@ -995,6 +995,8 @@ type TxnRequest struct {
 	Here bool `protobuf:"varint,4,opt,name=here,proto3" json:"here,omitempty"`
 	// The node may take up to this long instead, while it gets on with reading the transaction's spans.
 	SurveyTimeout int64 `protobuf:"varint,5,opt,name=survey_timeout,json=surveyTimeout,proto3" json:"survey_timeout,omitempty"`
+	// It was sent to this node to spread the load. If one of its keys is contended, it is to be sent back.
+	Spread        bool `protobuf:"varint,6,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1064,13 @@ func (x *TxnRequest) GetSurveyTimeout() int64 {
 		return x.SurveyTimeout
 	}
 	return 0
+}
+
+func (x *TxnRequest) GetSpread() bool {
+	if x != nil {
+		return x.Spread
+	}
+	return false
 }
 
 // Write changes one key, or deletes a span. It is evaluated when its range
@@ -1851,6 +1860,8 @@ type Response struct {
 	Locks []*Lock    `protobuf:"bytes,321,rep,name=locks,proto3" json:"locks,omitempty"`
 	// The answer to a TxnRequest.
 	Result *TxnResult `protobuf:"bytes,150,opt,name=result,proto3" json:"result,omitempty"`
+	// The first coordinator asks that transactions be spread over all nodes.
+	Spread bool `protobuf:"varint,341,opt,name=spread,proto3" json:"spread,omitempty"`
 	// That of the store which answered, if the request named another.
 	Incarnation uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The answer to a write that asks.
@@ -2080,6 +2091,13 @@ func (x *Response) GetResult() *TxnResult {
 	return nil
 }
 
+func (x *Response) GetSpread() bool {
+	if x != nil {
+		return x.Spread
+	}
+	return false
+}
+
 func (x *Response) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
@@ -2201,7 +2219,9 @@ type Error struct {
 	// With UNAVAILABLE: the transaction should wait until the range of this key answers.
 	WaitsFor []byte `protobuf:"bytes,151,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	// The node does not coordinate transactions for now. Another may.
-	Unfit         bool `protobuf:"varint,340,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit bool `protobuf:"varint,340,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// The transaction was spread, and this key of it is contended. It should go to the first coordinator.
+	Contended     []byte `protobuf:"bytes,341,opt,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2290,6 +2310,13 @@ func (x *Error) GetUnfit() bool {
 		return x.Unfit
 	}
 	return false
+}
+
+func (x *Error) GetContended() []byte {
+	if x != nil {
+		return x.Contended
+	}
+	return nil
 }
 
 // Descriptor says which keys a range holds, and where. Of two that overlap,
@@ -3363,12 +3390,14 @@ func (x *VoterSet) GetPart() uint32 {
 }
 
 type Address struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	Live          bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Store       uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Addr        string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	Zone        string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Live        bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// It leads no range, or next to none of those whose leaders have a zone. So it is the last choice to coordinate transactions.
+	Bystander     bool `protobuf:"varint,6,opt,name=bystander,proto3" json:"bystander,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3438,6 +3467,13 @@ func (x *Address) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Address) GetBystander() bool {
+	if x != nil {
+		return x.Bystander
+	}
+	return false
+}
+
 var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
@@ -3480,14 +3516,15 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\breminder\x18\xc0\x02 \x01(\v2\x11.seam.v1.ReminderR\breminder\x12\x15\n" +
 	"\x05admin\x18\x82\x01 \x01(\bR\x05admin\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
-	"\f_incarnation\"\x93\x01\n" +
+	"\f_incarnation\"\xab\x01\n" +
 	"\n" +
 	"TxnRequest\x12\x1e\n" +
 	"\x03txn\x18\x01 \x01(\v2\f.seam.v1.TxnR\x03txn\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12\x12\n" +
 	"\x04here\x18\x04 \x01(\bR\x04here\x12%\n" +
-	"\x0esurvey_timeout\x18\x05 \x01(\x03R\rsurveyTimeout\"\x83\x03\n" +
+	"\x0esurvey_timeout\x18\x05 \x01(\x03R\rsurveyTimeout\x12\x16\n" +
+	"\x06spread\x18\x06 \x01(\bR\x06spread\"\x83\x03\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\bmutation\x18\x02 \x01(\v2\x11.seam.v1.MutationR\bmutation\x12#\n" +
@@ -3593,7 +3630,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05LOCKS\x10\x04\x12\b\n" +
 	"\x04KEEP\x10\x05\x12\t\n" +
-	"\x05CHECK\x10\x06\"\xe7\a\n" +
+	"\x05CHECK\x10\x06\"\x80\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3624,7 +3661,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\achanged\x18\x17 \x01(\bR\achanged\x12'\n" +
 	"\x04step\x18\xc0\x02 \x01(\v2\x12.seam.v1.StepReplyR\x04step\x12$\n" +
 	"\x05locks\x18\xc1\x02 \x03(\v2\r.seam.v1.LockR\x05locks\x12+\n" +
-	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12 \n" +
+	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12\x17\n" +
+	"\x06spread\x18\xd5\x02 \x01(\bR\x06spread\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
 	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\x12+\n" +
 	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\x80\x02\n" +
@@ -3640,7 +3678,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aAPPLIED\x10\x01\x12\f\n" +
 	"\bDECLINED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\x12\v\n" +
-	"\aPARTIAL\x10\x04J\x04\b\x04\x10\x05\"\xd2\x03\n" +
+	"\aPARTIAL\x10\x04J\x04\b\x04\x10\x05\"\xf1\x03\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3650,7 +3688,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06reused\x18\x96\x01 \x01(\bR\x06reused\x124\n" +
 	"\bdeclined\x18\x98\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\bdeclined\x12\x1c\n" +
 	"\twaits_for\x18\x97\x01 \x01(\fR\bwaitsFor\x12\x15\n" +
-	"\x05unfit\x18\xd4\x02 \x01(\bR\x05unfit\"\xbc\x01\n" +
+	"\x05unfit\x18\xd4\x02 \x01(\bR\x05unfit\x12\x1d\n" +
+	"\tcontended\x18\xd5\x02 \x01(\fR\tcontended\"\xbc\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\f\n" +
 	"\bREDIRECT\x10\x01\x12\x0e\n" +
@@ -3773,13 +3812,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\fpart_digests\x18\x98\x02 \x03(\x06R\vpartDigests\"7\n" +
 	"\bVoterSet\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\x04R\x06stores\x12\x13\n" +
-	"\x04part\x18\x98\x02 \x01(\rR\x04part\"}\n" +
+	"\x04part\x18\x98\x02 \x01(\rR\x04part\"\x9b\x01\n" +
 	"\aAddress\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x06R\vincarnation2|\n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x1c\n" +
+	"\tbystander\x18\x06 \x01(\bR\tbystander2|\n" +
 	"\x02KV\x12;\n" +
 	"\x06Stream\x12\x15.seam.v1.RequestBatch\x1a\x16.seam.v1.ResponseBatch(\x010\x01\x129\n" +
 	"\x06Routes\x12\x16.seam.v1.RoutesRequest\x1a\x17.seam.v1.RoutesResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"

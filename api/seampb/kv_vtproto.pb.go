@@ -189,6 +189,7 @@ func (m *TxnRequest) CloneVT() *TxnRequest {
 	r.Timeout = m.Timeout
 	r.Here = m.Here
 	r.SurveyTimeout = m.SurveyTimeout
+	r.Spread = m.Spread
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -434,6 +435,7 @@ func (m *Response) CloneVT() *Response {
 	r.Changed = m.Changed
 	r.Step = m.Step.CloneVT()
 	r.Result = m.Result.CloneVT()
+	r.Spread = m.Spread
 	r.Incarnation = m.Incarnation
 	r.Request = m.Request.CloneVT()
 	r.Changes = m.Changes.CloneVT()
@@ -519,6 +521,11 @@ func (m *Error) CloneVT() *Error {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.WaitsFor = tmpBytes
+	}
+	if rhs := m.Contended; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Contended = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -865,6 +872,7 @@ func (m *Address) CloneVT() *Address {
 	r.Zone = m.Zone
 	r.Live = m.Live
 	r.Incarnation = m.Incarnation
+	r.Bystander = m.Bystander
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1146,6 +1154,9 @@ func (this *TxnRequest) EqualVT(that *TxnRequest) bool {
 		return false
 	}
 	if this.SurveyTimeout != that.SurveyTimeout {
+		return false
+	}
+	if this.Spread != that.Spread {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1568,6 +1579,9 @@ func (this *Response) EqualVT(that *Response) bool {
 			}
 		}
 	}
+	if this.Spread != that.Spread {
+		return false
+	}
 	if this.Fixed != that.Fixed {
 		return false
 	}
@@ -1643,6 +1657,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.Unfit != that.Unfit {
+		return false
+	}
+	if string(this.Contended) != string(that.Contended) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2194,6 +2211,9 @@ func (this *Address) EqualVT(that *Address) bool {
 	if this.Incarnation != that.Incarnation {
 		return false
 	}
+	if this.Bystander != that.Bystander {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2712,6 +2732,16 @@ func (m *TxnRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Spread {
+		i--
+		if m.Spread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.SurveyTimeout != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurveyTimeout))
@@ -3475,6 +3505,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
+	if m.Spread {
+		i--
+		if m.Spread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Locks) > 0 {
 		for iNdEx := len(m.Locks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Locks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3845,6 +3887,15 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Contended) > 0 {
+		i -= len(m.Contended)
+		copy(dAtA[i:], m.Contended)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Contended)))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.Unfit {
 		i--
@@ -5017,6 +5068,16 @@ func (m *Address) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Bystander {
+		i--
+		if m.Bystander {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Incarnation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
@@ -5255,6 +5316,9 @@ func (m *TxnRequest) SizeVT() (n int) {
 	}
 	if m.SurveyTimeout != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SurveyTimeout))
+	}
+	if m.Spread {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5619,6 +5683,9 @@ func (m *Response) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Spread {
+		n += 3
+	}
 	if m.Fixed {
 		n += 3
 	}
@@ -5688,6 +5755,10 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.Unfit {
 		n += 3
+	}
+	l = len(m.Contended)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6112,6 +6183,9 @@ func (m *Address) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 9
+	}
+	if m.Bystander {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7421,6 +7495,26 @@ func (m *TxnRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9806,6 +9900,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spread = bool(v != 0)
 		case 525:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fixed", wireType)
@@ -10255,6 +10369,40 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unfit = bool(v != 0)
+		case 341:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contended", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Contended = append(m.Contended[:0], dAtA[iNdEx:postIndex]...)
+			if m.Contended == nil {
+				m.Contended = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13152,6 +13300,26 @@ func (m *Address) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bystander", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bystander = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14479,6 +14647,26 @@ func (m *TxnRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16831,6 +17019,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spread = bool(v != 0)
 		case 525:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fixed", wireType)
@@ -17275,6 +17483,37 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unfit = bool(v != 0)
+		case 341:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contended", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Contended = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20192,6 +20431,26 @@ func (m *Address) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bystander", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bystander = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,6 +54,8 @@ func newTransfers() *cobra.Command {
 			return invalid(fmt.Errorf("--api is native, grpc or http, not %q", api))
 		case api == "http" && bank.IDs == transfers.NoIDs:
 			return invalid(errors.New("--api http needs request IDs"))
+		case api != "native" && cfg.Statements:
+			return invalid(errors.New("--statements needs --api native"))
 		case batch < 1 || batch > 1000 || batch > 1 && api == "native":
 			return invalid(errors.New("--batch is from 1 to 1,000, and is for --api grpc or http"))
 		case cfg.Seed == 0:
@@ -97,6 +99,8 @@ func addTransfersFlags(f *pflag.FlagSet, c *transfers.Config) {
 	f.IntVar(&c.Accounts, "accounts", c.Accounts, "how many accounts to open")
 	f.Float64Var(&c.Skew, "skew", c.Skew, "the exponent of the accounts' Zipf distribution; 0 is uniform")
 	f.BoolVar(&c.House, "house", c.House, "make one house account a side of every transfer")
+	f.BoolVar(&c.Fee, "fee", c.Fee, "have each payer also pay 1 to the house account")
+	f.BoolVar(&c.Statements, "statements", c.Statements, "write a statement line for each side, with its sequence number and balance")
 	f.Float64Var(&c.Rate, "rate", c.Rate, "transfers a second; 0 is a closed loop")
 	f.IntVar(&c.Concurrency, "concurrency", c.Concurrency, "transfers in flight in a closed loop")
 	f.Float64Var(&c.ReadRate, "read-rate", c.ReadRate, "current reads of a balance each second, with the same skew")
@@ -164,6 +168,9 @@ func describeTransfers(w io.Writer, r *transfers.Report) {
 	}
 	if row("transfer", r.Transfer); r.Read.Count > 0 {
 		row("read", r.Read)
+	}
+	if r.Decline.Count > 0 {
+		row("decline", r.Decline)
 	}
 	t.Flush()
 	fmt.Fprintf(w, "\n%s transfers/s for %v. In all %s were paid and %s declined, with %s.\n", whole(r.PerSecond),

@@ -7,11 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/seamkv/seam/api/seampb"
 )
 
 // Any node can coordinate a transaction, but two that want the same keys take turns with them. So every client sends all its
-// transactions to the store with the lowest ID that answers and is fit. No answer depends on that.
+// transactions to the first store that answers and is fit. No answer depends on that.
 
 const (
 	// A node that is unfit to coordinate is asked again after passOver.
@@ -20,7 +22,7 @@ const (
 	listLasts = time.Second
 )
 
-// candidates is the cluster's nodes, in the order of their stores' IDs.
+// candidates is the cluster's nodes, in the order of their stores' IDs. Bystanders come last, since they may be far from the leaders.
 type candidates struct {
 	list     atomic.Pointer[[]candidate]
 	listed   atomic.Int64 // mono
@@ -35,8 +37,9 @@ type candidates struct {
 }
 
 type candidate struct {
-	store uint64
-	node  *node
+	store     uint64
+	node      *node
+	bystander bool
 }
 
 // learn takes the answer to a question about everyone.
@@ -44,10 +47,12 @@ func (cs *candidates) learn(b *addressBook, addresses []*seampb.Address) {
 	var list []candidate
 	for _, a := range addresses {
 		if s, ok := b.stores()[a.Store]; ok {
-			list = append(list, candidate{a.Store, s.node})
+			list = append(list, candidate{a.Store, s.node, a.Bystander})
 		}
 	}
-	slices.SortFunc(list, func(a, b candidate) int { return cmp.Compare(a.store, b.store) })
+	slices.SortFunc(list, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(protowire.EncodeBool(a.bystander), protowire.EncodeBool(b.bystander)), cmp.Compare(a.store, b.store))
+	})
 	if len(list) > 0 {
 		cs.list.Store(&list)
 	}

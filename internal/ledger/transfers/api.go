@@ -107,6 +107,12 @@ func transactionOf(from, to string, amount int64, key, entry, id string) *apipb.
 	return t
 }
 
+// addFee has the payer of a transactionOf pay more, to the house.
+func addFee(t *apipb.Transaction, house string, fee int64) {
+	*t.Operations[0].GetAdd().Amount -= fee
+	t.Operations = append(t.Operations, &apipb.Operation{Kind: &apipb.Operation_Add_{Add: &apipb.Operation_Add{Key: house, Amount: &fee}}})
+}
+
 func (a *API) send(t *apipb.Transaction, done func(Answer)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -19,17 +19,21 @@ type Report struct {
 	// Latency counts from when a request was due, and includes those that failed.
 	Transfer Latency `json:"transfer"`
 	Read     Latency `json:"read"`
+	// Decline is that of the transfers that were declined. They count in Transfer too.
+	Decline Latency `json:"decline"`
 	// Audits is how many times all the balances were read and checked, the last time included.
 	Audits int `json:"audits"`
 	// Wrong and Failures describe the first few wrong answers and errors.
 	Wrong    []string `json:"wrong,omitempty"`
 	Failures []string `json:"failures,omitempty"`
 
-	Accounts int     `json:"accounts"`
-	Skew     float64 `json:"skew"`
-	House    bool    `json:"house"`
-	Rate     float64 `json:"rate"`
-	Seconds  float64 `json:"duration_s"`
+	Accounts   int     `json:"accounts"`
+	Skew       float64 `json:"skew"`
+	House      bool    `json:"house"`
+	Fee        bool    `json:"fee"`
+	Statements bool    `json:"statements"`
+	Rate       float64 `json:"rate"`
+	Seconds    float64 `json:"duration_s"`
 }
 
 // Latency describes one class of requests.

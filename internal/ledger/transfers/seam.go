@@ -27,6 +27,7 @@ const (
 //	account/N      a counter
 //	house          a counter, in a range of its own
 //	journal/J/ID   "FROM TO AMOUNT MEMO", in the J-th of the journal's ranges
+//	line/N/ID      "SEQUENCE BALANCE", in as many ranges as the accounts, if there are statements
 type Seam struct {
 	// Clients share the traffic. Their own Timeout is that of a transfer.
 	Clients []*client.Client
@@ -37,7 +38,8 @@ type Seam struct {
 	// API, if set, carries the transfers in place of Clients.
 	API *API
 
-	house int32
+	house, fee int32
+	statements bool
 }
 
 const keyRoom = 64
@@ -62,10 +64,15 @@ func (s *Seam) appendJournal(b []byte, id int64) []byte {
 	return appendPadded(append(b, '/'), id, 12)
 }
 
+func (s *Seam) appendLine(b []byte, account int32, id int64) []byte {
+	b = appendPadded(append(append(b, s.Prefix...), "line/"...), int64(account), 10)
+	return appendPadded(append(b, '/'), id, 12)
+}
+
 // Open implements Bank. A range is split off only as it is filled: left empty, it might be merged away.
 func (s *Seam) Open(ctx context.Context, cfg Config) error {
 	const workers, batch = 32, 1000
-	s.house = int32(cfg.Accounts)
+	s.house, s.fee, s.statements = int32(cfg.Accounts), cfg.fee(), cfg.Statements
 	c, ranges := s.Clients[0], min(s.Ranges, cfg.Accounts)
 	if page, err := c.Scan(ctx, []byte(s.Prefix), []byte(s.Prefix+"~"), client.Limit(1)); err != nil || len(page.Items) > 0 {
 		return cmp.Or(err, fmt.Errorf("%s is in use: each run needs a new seed", s.Prefix))
@@ -87,6 +94,9 @@ func (s *Seam) Open(ctx context.Context, cfg Config) error {
 	err := cmp.Or(errs...)
 	for j := 0; j < s.JournalRanges && err == nil; j++ {
 		err = split(s.appendJournal(nil, int64(j)))
+	}
+	for i := 0; s.statements && i < ranges && err == nil; i++ {
+		err = split(s.appendLine(nil, int32(cfg.Accounts*i/ranges), 0))
 	}
 	if err != nil {
 		return err
@@ -132,14 +142,24 @@ func (s *Seam) Send(e Entry, done func(Answer)) {
 		id = strconv.FormatUint(uint64(e.ID)*0x9e3779b97f4a7c15, 16) + "-" + s.Prefix
 	}
 	if s.API != nil {
-		s.API.send(transactionOf(string(from), string(to), int64(e.Amount), string(key), string(entry), id), done)
+		t := transactionOf(string(from), string(to), int64(e.Amount), string(key), string(entry), id)
+		if s.fee != 0 {
+			addFee(t, string(s.appendAccount(nil, s.house)), int64(s.fee))
+		}
+		s.API.send(t, done)
 		return
 	}
 	var named client.WriteOption
 	if id != "" {
 		named = client.RequestID(id)
 	}
-	txn := client.NewTxn().Transfer(from, to, int64(e.Amount), client.Floor(0)).Put(key, entry)
+	txn := client.NewTxn().Add(from, -int64(e.Amount+s.fee), client.Floor(0)).Add(to, int64(e.Amount)).Put(key, entry)
+	if s.fee != 0 {
+		txn.Add(s.appendAccount(entry[len(entry):], s.house), int64(s.fee))
+	}
+	if s.statements {
+		txn.PutEntry(s.appendLine(nil, e.From, e.ID), lineOf(from)).PutEntry(s.appendLine(nil, e.To, e.ID), lineOf(to))
+	}
 	s.Clients[e.ID%int64(len(s.Clients))].GoCommit(context.Background(), txn, func(r client.TxnResult, err error) {
 		switch leg, _ := err.(*client.LegError); {
 		case err == nil:
@@ -152,6 +172,10 @@ func (s *Seam) Send(e Entry, done func(Answer)) {
 			done(Answer{Outcome: Failed, Err: err})
 		}
 	}, named)
+}
+
+func lineOf(account []byte) []client.Field {
+	return []client.Field{client.SequenceOf(account), client.Text(" "), client.BalanceOf(account)}
 }
 
 // number reads a counter. What is not one gives a balance that cannot be right.
@@ -187,6 +211,10 @@ func (s *Seam) Books(ctx context.Context, at int64, journal bool) (b Books, _ er
 		for _, item := range page.Items {
 			if scratch = s.appendAccount(scratch[:0], int32(len(b.Balances))); bytes.Equal(item.Key, scratch) {
 				b.Balances = append(b.Balances, number(item.Value))
+			} else if name, ok := bytes.CutPrefix(item.Key[len(s.Prefix):], []byte("line/")); ok && s.statements {
+				account, id, _ := bytes.Cut(name, []byte{'/'})
+				sequence, balance, _ := bytes.Cut(item.Value, []byte{' '})
+				b.Lines = append(b.Lines, Line{int32(number(account)), number(id), number(sequence), number(balance), item.Modified})
 			} else {
 				b.Journal = append(b.Journal, s.posted(item))
 			}

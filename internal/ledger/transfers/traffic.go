@@ -51,14 +51,14 @@ type run struct {
 	report   Report
 	measured int64 // transfers that were paid in the measured time
 	// recent has the latencies since progress was last told.
-	transfers, reads, recent histogram
+	transfers, declines, reads, recent histogram
 }
 
 func newRun(cfg Config, bank Bank) *run {
 	return &run{
 		Config: cfg, bank: bank, accounts: zipf.New(int64(cfg.Accounts), cfg.Skew, cfg.Seed),
-		transfers: newHistogram(), reads: newHistogram(), recent: newHistogram(),
-		report: Report{Accounts: cfg.Accounts, Skew: cfg.Skew, House: cfg.House, Rate: cfg.Rate, Seconds: cfg.Duration.Seconds()},
+		transfers: newHistogram(), declines: newHistogram(), reads: newHistogram(), recent: newHistogram(),
+		report: Report{Accounts: cfg.Accounts, Skew: cfg.Skew, House: cfg.House, Fee: cfg.Fee, Statements: cfg.Statements, Rate: cfg.Rate, Seconds: cfg.Duration.Seconds()},
 	}
 }
 
@@ -105,7 +105,7 @@ func (r *run) drive(ctx context.Context) {
 	work.Wait()
 	r.pending.Wait()
 	r.report.PerSecond = float64(r.measured) / r.Duration.Seconds()
-	r.report.Transfer, r.report.Read = r.transfers.latency(), r.reads.latency()
+	r.report.Transfer, r.report.Read, r.report.Decline = r.transfers.latency(), r.reads.latency(), r.declines.latency()
 }
 
 // openLoop sends requests as a Poisson process, whatever becomes of them.
@@ -183,7 +183,9 @@ func (r *run) count(t *transfer, due time.Duration, err error) {
 			r.measured++
 		}
 	case Declined:
-		r.report.Declined++
+		if r.report.Declined++; due >= r.WarmUp {
+			r.declines.add(t.answered - due)
+		}
 	default:
 		r.report.failed(err)
 	}

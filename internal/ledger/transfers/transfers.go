@@ -34,6 +34,8 @@ type Config struct {
 	// It is off by default, as it is the extreme of heat. Set it to measure that: three servers carried 30,500 to
 	// 32,300 transfers a second, against 31,000 on Zipf accounts (docs/performance.md, journal/decisions/transactions.md).
 	House bool
+	// Fee has each payer also pay 1 to the house. Statements writes a line for each side, with its sequence number and its balance.
+	Fee, Statements bool
 
 	// Rate is in transfers a second. At 0 the loop is closed, with Concurrency in flight.
 	Rate        float64
@@ -71,6 +73,8 @@ func (c Config) Validate() error {
 		return errors.New("the skew must be from 0 to 2")
 	case !(0 <= c.Rate && c.Rate <= 1e7 && 0 <= c.ReadRate && c.ReadRate <= 1e7):
 		return errors.New("a rate must be from 0 to 10 million")
+	case c.Fee && c.House:
+		return errors.New("the house cannot both take a fee and be a side of every transfer")
 	case c.Concurrency <= 0 || c.Duration <= 0 || c.WarmUp < 0 || c.AuditEvery < 0:
 		return errors.New("the concurrency and the duration must be positive, and no time negative")
 	}
@@ -83,6 +87,13 @@ func (c Config) Opening(account int) int64 {
 		return houseOpening
 	}
 	return opening
+}
+
+func (c Config) fee() int32 {
+	if c.Fee {
+		return 1
+	}
+	return 0
 }
 
 // Money is what all the accounts hold together.
@@ -137,6 +148,14 @@ type Books struct {
 	At       int64
 	Balances []int64
 	Journal  []Posted
+	// Lines come with the journal, if there are statements.
+	Lines []Line
+}
+
+// A Line of an account's statement is about one transfer.
+type Line struct {
+	Account                          int32
+	ID, Sequence, Balance, Timestamp int64
 }
 
 // Posted is an entry that was found in the journal.

@@ -146,3 +146,23 @@ func TestOneMistakeIsCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestStatementsMustFollowFromTheTransfers(t *testing.T) {
+	for flaw, spoil := range map[string]func([]Line) []Line{
+		"":                func(l []Line) []Line { return l },
+		"lacks a line":    func(l []Line) []Line { return l[:3] },
+		"has one twice":   func(l []Line) []Line { return append(l[:3], l[2]) },
+		"forgets the fee": func(l []Line) []Line { l[0].Balance++; return l },
+		"skips a number":  func(l []Line) []Line { l[3].Sequence++; return l },
+		"misdates a line": func(l []Line) []Line { l[3].Timestamp++; return l },
+	} {
+		r := newRun(Config{Accounts: 2, Fee: true, Statements: true}, nil)
+		r.blocks, r.sent = append(r.blocks, new([blockSize]transfer)), 2
+		*r.transfer(0) = transfer{Entry: Entry{0, 0, 1, 10}, outcome: Paid, ts: 5}
+		*r.transfer(1) = transfer{Entry: Entry{1, 1, 0, 3}, outcome: Paid, ts: 6}
+		r.checkStatements(spoil([]Line{{0, 0, 2, opening - 11, 5}, {1, 0, 2, opening + 10, 5}, {0, 1, 3, opening - 8, 6}, {1, 1, 3, opening + 6, 6}}))
+		if (r.report.WrongAnswers > 0) != (flaw != "") {
+			t.Errorf("a bank that %q: %v", flaw, r.report.Wrong)
+		}
+	}
+}

@@ -29,6 +29,9 @@ type replay struct {
 // verify holds all that the bank has said to a replay of the transfers in its journal.
 func (r *run) verify(final Books) {
 	r.checkJournal(final.Journal)
+	if r.Statements {
+		r.checkStatements(final.Lines)
+	}
 	p := r.replay()
 	for _, c := range p.changes {
 		if c.balance < 0 && c.ts != 0 {
@@ -41,7 +44,7 @@ func (r *run) verify(final Books) {
 	for id := range r.sent {
 		if t := r.transfer(id); t.outcome == Declined && t.ts != 0 {
 			before, _ := p.at(t.From, t.ts-1)
-			if then, _ := p.at(t.From, t.ts); t.balance >= int64(t.Amount) || t.balance != before && t.balance != then {
+			if then, _ := p.at(t.From, t.ts); t.balance >= int64(t.Amount+r.fee()) || t.balance != before && t.balance != then {
 				r.report.wrong("%+v was declined at %d for a balance of %d, which was %d", t.Entry, t.ts, t.balance, before)
 			}
 		}
@@ -81,13 +84,50 @@ func (r *run) checkJournal(journal []Posted) {
 	}
 }
 
+// checkStatements requires a line for each side of each transfer that was paid. An account's must count up, and each must follow from the last.
+func (r *run) checkStatements(lines []Line) {
+	missing := 0
+	for id := range r.sent {
+		if r.transfer(id).outcome == Paid {
+			missing += 2
+		}
+	}
+	slices.SortFunc(lines, func(a, b Line) int {
+		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	last := Line{Account: -1}
+	for _, line := range lines {
+		if line.Account != last.Account {
+			last = Line{Sequence: 1, Balance: r.Opening(int(line.Account))}
+		}
+		t := new(transfer)
+		if 0 <= line.ID && line.ID < r.sent {
+			t = r.transfer(line.ID)
+		}
+		want := Line{t.To, t.ID, last.Sequence + 1, last.Balance + int64(t.Amount), max(t.ts, last.Timestamp)}
+		if line.Account == t.From {
+			want.Account, want.Balance = t.From, last.Balance-int64(t.Amount+r.fee())
+		}
+		if t.outcome != Paid || line != want || line.Timestamp != t.ts {
+			r.report.wrong("a statement has %+v after %+v, for %+v", line, last, t.Entry)
+		}
+		last, missing = line, missing-1
+	}
+	if missing != 0 {
+		r.report.wrong("the statements have %d lines, and should have %d", len(lines), len(lines)+missing)
+	}
+}
+
 func (r *run) replay() *replay {
 	p := &replay{Config: r.Config, changes: make([]change, 0, 2*r.sent), first: make([]int, r.Accounts+2)}
 	for id := range r.sent {
 		if t := r.transfer(id); t.outcome == Paid {
-			p.changes = append(p.changes, change{t.From, -t.Amount, t.ts, 0, t.answered}, change{t.To, t.Amount, t.ts, 0, t.answered})
+			p.changes = append(p.changes, change{t.From, -t.Amount - r.fee(), t.ts, 0, t.answered}, change{t.To, t.Amount, t.ts, 0, t.answered})
 			p.first[t.From+1]++
-			p.first[t.To+1]++
+			if p.first[t.To+1]++; r.Fee {
+				p.changes = append(p.changes, change{int32(r.Accounts), r.fee(), t.ts, 0, t.answered})
+				p.first[r.Accounts+1]++
+			}
 		}
 	}
 	// At one timestamp the credits go first, since only the balance after them all ever exists.

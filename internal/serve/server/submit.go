@@ -340,5 +340,6 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 			resp.Addresses = append(resp.Addresses, m.Address())
 		}
 	}
+	view.MarkBystanders(resp.Addresses)
 	return resp, nil
 }

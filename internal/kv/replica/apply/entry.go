@@ -101,7 +101,11 @@ func (m *Machine) applyWrites(b *mvcc.Batch, s *Scratch, e *Entry) (Result, erro
 	result, handled, done := Result{Fates: s.fates[:0]}, m.Data.Handled, 0
 	for _, w := range e.Writes.Writes {
 		if w.Step.Unlocks() && m.span.Contains(w.Key) && m.State.Takes(w) {
-			if err := legacy.Unlock(b, &m.Data, proposed, w.Step); err != nil {
+			unlock := eval.Unlock
+			if w.Step.Session.Legacy {
+				unlock = legacy.Unlock
+			}
+			if err := unlock(b, &m.Data, proposed, w.Step); err != nil {
 				return Result{}, err
 			}
 		}
