@@ -69,8 +69,8 @@ class Call:
             return declined
         if reason == "REQUEST_ID_FORGOTTEN":
             return OutcomeUnknownError(reason, message)
-        # A certificate that has since been refused says nothing of earlier attempts.
-        if reason in MISTAKES and not (self.in_doubt and reason == "PERMISSION_DENIED"):
+        # A refusal may be one node's, or of one moment. Only the ID's record, which a decline comes from too, speaks for earlier attempts.
+        if reason in MISTAKES and (not self.in_doubt or reason == "REQUEST_ID_REUSED"):
             return InvalidError(reason, message)
         if self.in_doubt:
             return OutcomeUnknownError("OUTCOME_UNKNOWN", f"the write may or may not have applied: {message}")

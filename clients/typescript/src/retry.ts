@@ -77,8 +77,8 @@ export class Call {
     if (reason === "REQUEST_ID_FORGOTTEN") {
       return new OutcomeUnknownError(reason, message);
     }
-    // A certificate that has since been refused says nothing of earlier attempts.
-    if ((mistakes as readonly Reason[]).includes(reason) && !(this.inDoubt && reason === "PERMISSION_DENIED")) {
+    // A refusal may be one node's, or of one moment. Only the ID's record, which a decline comes from too, speaks for earlier attempts.
+    if ((mistakes as readonly Reason[]).includes(reason) && (!this.inDoubt || reason === "REQUEST_ID_REUSED")) {
       return new InvalidError(reason, message);
     }
     if (this.inDoubt) {
