@@ -8,7 +8,7 @@ import (
 	impl "github.com/seamkv/seam/internal/client"
 )
 
-// Why an add can fail, besides [ErrBelowFloor]. Each is also an ErrInvalid.
+// Why an add can fail, besides [ErrBelowFloor] and [ErrAboveCeiling]. Each is also an ErrInvalid.
 var (
 	// ErrOverflow means that the total would not fit in 64 bits.
 	ErrOverflow = impl.ErrOverflow
@@ -34,13 +34,13 @@ var (
 // a failure to get one: a repeat under the same [RequestID] gets it again.
 //
 //	struct {
-//		// Leg is the leg's number, and Key its key or the start of its span.
+//		// Leg is the leg's number, and Key its key or the start of its span. A condition on the commit time has none.
 //		Leg int
 //		Key []byte
-//		// Err is ErrConditionFailed, ErrBelowFloor, ErrAbsent, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
+//		// Err is ErrConditionFailed, ErrBelowFloor, ErrAboveCeiling, ErrAbsent, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
 //		// Only after the first have the legs of [Txn.Else] happened.
 //		Err error
-//		// Total is the counter as the leg found it, with ErrBelowFloor and ErrOverflow.
+//		// Total is the counter as the leg found it, with ErrBelowFloor, ErrAboveCeiling and ErrOverflow.
 //		Total int64
 //	}
 type LegError = impl.LegError

@@ -34,13 +34,15 @@ var (
 	// ErrBelowFloor means that an add would have gone below its Floor. It is also
 	// an ErrConditionFailed.
 	ErrBelowFloor = impl.ErrBelowFloor
+	// ErrAboveCeiling means that an add would have gone above its Ceiling. It is also an ErrConditionFailed.
+	ErrAboveCeiling = impl.ErrAboveCeiling
 	// ErrTooOld means that the read's timestamp is older than the kept history.
 	ErrTooOld = impl.ErrTooOld
 	// ErrFuture means that the read's timestamp is too far ahead of the clock.
 	ErrFuture = impl.ErrFuture
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
 	ErrInvalid = impl.ErrInvalid
-	// ErrRefused means that the certificate does not allow the request, that a range cannot be changed in that way as
+	// ErrRefused means that the certificate does not allow the request, that it must wait for an upgrade, that a range cannot be changed in that way as
 	// things stand, or that a whole range has no room for another [RequestID]. One busy key spills in its place.
 	ErrRefused = impl.ErrRefused
 	// ErrClosed means that the client was closed.

@@ -95,7 +95,7 @@ func (c *Client) Delete(ctx context.Context, key []byte, options ...WriteOption)
 }
 
 // Add adds delta to a counter, which is decimal text and 0 if absent. The new
-// value is [Result.Total]. It may be declined with [ErrBelowFloor], [ErrAbsent], [ErrOverflow] or [ErrNotCounter].
+// value is [Result.Total]. It may be declined with [ErrBelowFloor], [ErrAboveCeiling], [ErrAbsent], [ErrOverflow] or [ErrNotCounter].
 func (c *Client) Add(ctx context.Context, key []byte, delta int64, options ...WriteOption) (Result, error) {
 	return (*impl.Client)(c).Add(ctx, key, delta, options...)
 }

@@ -130,6 +130,11 @@ func Floor(floor int64) WriteOption {
 	return impl.Floor(floor)
 }
 
+// Ceiling makes an add fail with [ErrAboveCeiling] if the total would be higher. A [Txn.Transfer] applies it to the credit.
+func Ceiling(ceiling int64) WriteOption {
+	return impl.Ceiling(ceiling)
+}
+
 // WithPrevious makes a write return the value that the key had before.
 func WithPrevious() WriteOption {
 	return impl.WithPrevious()
@@ -195,4 +200,14 @@ func NotPutSince(timestamp int64) *seampb.Condition {
 // ModifiedAt holds if the key's [Item.Modified] is timestamp. An absent key's is 0.
 func ModifiedAt(timestamp int64) *seampb.Condition {
 	return impl.ModifiedAt(timestamp)
+}
+
+// Before is for [Txn.IfCommitTime]. It holds if the transaction's timestamp is earlier than one in Unix nanoseconds.
+func Before(timestamp int64) *seampb.Condition {
+	return impl.Before(timestamp)
+}
+
+// NotBefore holds exactly when [Before] does not.
+func NotBefore(timestamp int64) *seampb.Condition {
+	return impl.NotBefore(timestamp)
 }

@@ -21,13 +21,13 @@ func NewTxn() *Txn {
 }
 
 // Transfer moves an amount from one counter to another. It is two legs: the debit,
-// which takes the options, such as a [Floor], and the credit, which takes only [WithTotal] and [MustExist].
+// which takes the options, such as a [Floor], and the credit, which takes only a [Ceiling], [WithTotal] and [MustExist].
 func (t *Txn) Transfer(from, to []byte, amount int64, options ...WriteOption) *Txn {
 	return (*Txn)((*impl.Txn)(t).Transfer(from, to, amount, options...))
 }
 
-// Add adds delta to a counter, which is decimal text and 0 if absent. Below its [Floor],
-// the whole transaction is declined. Several adds to one key run in turn, each with its own floor.
+// Add adds delta to a counter, which is decimal text and 0 if absent. Below its [Floor] or above its [Ceiling],
+// the whole transaction is declined. Several adds to one key run in turn, each within its own bounds.
 func (t *Txn) Add(key []byte, delta int64, options ...WriteOption) *Txn {
 	return (*Txn)((*impl.Txn)(t).Add(key, delta, options...))
 }
@@ -101,6 +101,17 @@ func (t *Txn) If(key []byte, conditions ...*seampb.Condition) *Txn {
 // none. So VersionIs(0) says that the span is empty.
 func (t *Txn) IfSpan(start, end []byte, conditions ...*seampb.Condition) *Txn {
 	return (*Txn)((*impl.Txn)(t).IfSpan(start, end, conditions...))
+}
+
+// IfCommitTime makes the transaction depend on its own timestamp, by [Before] and [NotBefore].
+// It then shares a version of a counter with no other.
+func (t *Txn) IfCommitTime(conditions ...*seampb.Condition) *Txn {
+	return (*Txn)((*impl.Txn)(t).IfCommitTime(conditions...))
+}
+
+// Balanced makes the transaction [ErrInvalid] unless the deltas of its adds sum to 0, and likewise those after [Txn.Else].
+func (t *Txn) Balanced() *Txn {
+	return (*Txn)((*impl.Txn)(t).Balanced())
 }
 
 // Else begins the legs that happen in place of the others if a condition fails. Reads

@@ -135,7 +135,7 @@ func (x RequestStatusResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RequestStatusResponse_State.Descriptor instead.
 func (RequestStatusResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Error_Reason int32
@@ -153,6 +153,7 @@ const (
 	Error_REFUSED Error_Reason = 4
 	// Declined. A repeat under the same request ID is declined again.
 	Error_BELOW_MIN        Error_Reason = 5
+	Error_ABOVE_MAX        Error_Reason = 18
 	Error_CONDITION_FAILED Error_Reason = 6
 	Error_OVERFLOW         Error_Reason = 7
 	Error_NOT_A_COUNTER    Error_Reason = 8
@@ -179,6 +180,7 @@ var (
 		3:  "OVERLOADED",
 		4:  "REFUSED",
 		5:  "BELOW_MIN",
+		18: "ABOVE_MAX",
 		6:  "CONDITION_FAILED",
 		7:  "OVERFLOW",
 		8:  "NOT_A_COUNTER",
@@ -199,6 +201,7 @@ var (
 		"OVERLOADED":           3,
 		"REFUSED":              4,
 		"BELOW_MIN":            5,
+		"ABOVE_MAX":            18,
 		"CONDITION_FAILED":     6,
 		"OVERFLOW":             7,
 		"NOT_A_COUNTER":        8,
@@ -238,7 +241,7 @@ func (x Error_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Reason.Descriptor instead.
 func (Error_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // One version of a key.
@@ -1381,8 +1384,10 @@ type AddRequest struct {
 	// The add is declined if the total would be lower.
 	Min *int64 `protobuf:"varint,4,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	// As in a put.
-	RequestId     *string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
-	RequestDate   int64   `protobuf:"varint,6,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
+	RequestId   *string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
+	RequestDate int64   `protobuf:"varint,6,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
+	// The add is declined if the total would be higher.
+	Max           *int64 `protobuf:"varint,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1464,13 @@ func (x *AddRequest) GetRequestDate() int64 {
 	return 0
 }
 
+func (x *AddRequest) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
 type AddResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1523,7 +1535,9 @@ type TransferRequest struct {
 	RequestId   *string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
 	RequestDate int64   `protobuf:"varint,6,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
 	// The transfer is declined unless both keys have values.
-	MustExist     bool `protobuf:"varint,7,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	MustExist bool `protobuf:"varint,7,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	// The transfer is declined if it would leave the payee with more.
+	Max           *int64 `protobuf:"varint,8,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1607,6 +1621,13 @@ func (x *TransferRequest) GetMustExist() bool {
 	return false
 }
 
+func (x *TransferRequest) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
 type TransferResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1663,7 +1684,9 @@ type Transaction struct {
 	// Names the transaction in the whole cluster. A repeat changes nothing, and gets the first answer. Required over HTTP, unless it only reads.
 	RequestId *string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
 	// Unix nanoseconds from before the ID's first use. A repeat that comes after the ID was forgotten then does not apply, and gets REQUEST_ID_FORGOTTEN.
-	RequestDate   int64 `protobuf:"varint,5,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
+	RequestDate int64 `protobuf:"varint,5,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
+	// The transaction is INVALID unless the amounts of its adds sum to 0, in operations and likewise in otherwise.
+	Balanced      bool `protobuf:"varint,6,opt,name=balanced,proto3" json:"balanced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,13 +1756,22 @@ func (x *Transaction) GetRequestDate() int64 {
 	return 0
 }
 
+func (x *Transaction) GetBalanced() bool {
+	if x != nil {
+		return x.Balanced
+	}
+	return false
+}
+
 type Condition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	// In place of a key: every key of the span, or an absent key if it has none.
-	Span          *Span       `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
-	Is            *Comparison `protobuf:"bytes,4,opt,name=is,proto3" json:"is,omitempty"`
+	Span *Span       `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	Is   *Comparison `protobuf:"bytes,4,opt,name=is,proto3" json:"is,omitempty"`
+	// In place of all the others: tests the transaction's own timestamp.
+	CommitTime    *Period `protobuf:"bytes,5,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1802,6 +1834,66 @@ func (x *Condition) GetIs() *Comparison {
 	return nil
 }
 
+func (x *Condition) GetCommitTime() *Period {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
+// Both are in Unix nanoseconds, and at least one is set. For one timestamp, exactly one of the two holds.
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        *int64                 `protobuf:"varint,1,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	NotBefore     *int64                 `protobuf:"varint,2,opt,name=not_before,json=notBefore,proto3,oneof" json:"not_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_api_apipb_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Period) GetBefore() int64 {
+	if x != nil && x.Before != nil {
+		return *x.Before
+	}
+	return 0
+}
+
+func (x *Period) GetNotBefore() int64 {
+	if x != nil && x.NotBefore != nil {
+		return *x.NotBefore
+	}
+	return 0
+}
+
 // The keys from start up to but not including end, or those with a prefix. In a transaction, neither side may be open.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1816,7 +1908,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_api_apipb_api_proto_msgTypes[19]
+	mi := &file_api_apipb_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1920,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[19]
+	mi := &file_api_apipb_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1933,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{19}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Span) GetStart() string {
@@ -1897,7 +1989,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_apipb_api_proto_msgTypes[20]
+	mi := &file_api_apipb_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2001,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[20]
+	mi := &file_api_apipb_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2014,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{20}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -2041,7 +2133,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_apipb_api_proto_msgTypes[21]
+	mi := &file_api_apipb_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2145,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[21]
+	mi := &file_api_apipb_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2158,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetItem() *Item {
@@ -2106,7 +2198,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[22]
+	mi := &file_api_apipb_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2210,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[22]
+	mi := &file_api_apipb_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2223,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{22}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommitResponse) GetTimestamp() int64 {
@@ -2171,7 +2263,7 @@ type BatchCommitRequest struct {
 
 func (x *BatchCommitRequest) Reset() {
 	*x = BatchCommitRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[23]
+	mi := &file_api_apipb_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2275,7 @@ func (x *BatchCommitRequest) String() string {
 func (*BatchCommitRequest) ProtoMessage() {}
 
 func (x *BatchCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[23]
+	mi := &file_api_apipb_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2288,7 @@ func (x *BatchCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitRequest.ProtoReflect.Descriptor instead.
 func (*BatchCommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{23}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BatchCommitRequest) GetTransactions() []*Transaction {
@@ -2216,7 +2308,7 @@ type BatchCommitResponse struct {
 
 func (x *BatchCommitResponse) Reset() {
 	*x = BatchCommitResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[24]
+	mi := &file_api_apipb_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2320,7 @@ func (x *BatchCommitResponse) String() string {
 func (*BatchCommitResponse) ProtoMessage() {}
 
 func (x *BatchCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[24]
+	mi := &file_api_apipb_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2333,7 @@ func (x *BatchCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitResponse.ProtoReflect.Descriptor instead.
 func (*BatchCommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{24}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BatchCommitResponse) GetOutcomes() []*BatchCommitResponse_Outcome {
@@ -2267,7 +2359,7 @@ type RequestStatusRequest struct {
 
 func (x *RequestStatusRequest) Reset() {
 	*x = RequestStatusRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[25]
+	mi := &file_api_apipb_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2371,7 @@ func (x *RequestStatusRequest) String() string {
 func (*RequestStatusRequest) ProtoMessage() {}
 
 func (x *RequestStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[25]
+	mi := &file_api_apipb_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2384,7 @@ func (x *RequestStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatusRequest.ProtoReflect.Descriptor instead.
 func (*RequestStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{25}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RequestStatusRequest) GetRequestId() string {
@@ -2341,7 +2433,7 @@ type RequestStatusResponse struct {
 
 func (x *RequestStatusResponse) Reset() {
 	*x = RequestStatusResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[26]
+	mi := &file_api_apipb_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2445,7 @@ func (x *RequestStatusResponse) String() string {
 func (*RequestStatusResponse) ProtoMessage() {}
 
 func (x *RequestStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[26]
+	mi := &file_api_apipb_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2458,7 @@ func (x *RequestStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatusResponse.ProtoReflect.Descriptor instead.
 func (*RequestStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{26}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RequestStatusResponse) GetState() RequestStatusResponse_State {
@@ -2391,7 +2483,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2495,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2508,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{27}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28}
 }
 
 type NowResponse struct {
@@ -2429,7 +2521,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2533,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2546,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{28}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NowResponse) GetTimestamp() int64 {
@@ -2472,9 +2564,9 @@ type Error struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The condition or the operation, counted from 0, for which a transaction was declined. Those of otherwise count on from the others.
 	Index *int32 `protobuf:"varint,3,opt,name=index,proto3,oneof" json:"index,omitempty"`
-	// The counter as it stands, with BELOW_MIN.
+	// The counter as it stands, with BELOW_MIN and ABOVE_MAX.
 	Total *int64 `protobuf:"varint,4,opt,name=total,proto3,oneof" json:"total,omitempty"`
-	// When it stood so.
+	// When it stood so, or the commit time that a condition did not allow.
 	Timestamp *int64 `protobuf:"varint,5,opt,name=timestamp,proto3,oneof" json:"timestamp,omitempty"`
 	// With an index: an earlier call with the same request ID was declined, and this one was not tried.
 	Replayed      *bool `protobuf:"varint,6,opt,name=replayed,proto3,oneof" json:"replayed,omitempty"`
@@ -2484,7 +2576,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2588,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2601,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{29}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Error) GetReason() Error_Reason {
@@ -2564,7 +2656,7 @@ type Operation_Get struct {
 
 func (x *Operation_Get) Reset() {
 	*x = Operation_Get{}
-	mi := &file_api_apipb_api_proto_msgTypes[30]
+	mi := &file_api_apipb_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2668,7 @@ func (x *Operation_Get) String() string {
 func (*Operation_Get) ProtoMessage() {}
 
 func (x *Operation_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[30]
+	mi := &file_api_apipb_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2681,7 @@ func (x *Operation_Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Get.ProtoReflect.Descriptor instead.
 func (*Operation_Get) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Operation_Get) GetKey() string {
@@ -2620,7 +2712,7 @@ type Operation_Put struct {
 
 func (x *Operation_Put) Reset() {
 	*x = Operation_Put{}
-	mi := &file_api_apipb_api_proto_msgTypes[31]
+	mi := &file_api_apipb_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2724,7 @@ func (x *Operation_Put) String() string {
 func (*Operation_Put) ProtoMessage() {}
 
 func (x *Operation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[31]
+	mi := &file_api_apipb_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2737,7 @@ func (x *Operation_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Put.ProtoReflect.Descriptor instead.
 func (*Operation_Put) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 1}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *Operation_Put) GetKey() string {
@@ -2699,7 +2791,7 @@ type Operation_Field struct {
 
 func (x *Operation_Field) Reset() {
 	*x = Operation_Field{}
-	mi := &file_api_apipb_api_proto_msgTypes[32]
+	mi := &file_api_apipb_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2803,7 @@ func (x *Operation_Field) String() string {
 func (*Operation_Field) ProtoMessage() {}
 
 func (x *Operation_Field) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[32]
+	mi := &file_api_apipb_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2816,7 @@ func (x *Operation_Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Field.ProtoReflect.Descriptor instead.
 func (*Operation_Field) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 2}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 2}
 }
 
 func (x *Operation_Field) GetKind() isOperation_Field_Kind {
@@ -2811,7 +2903,7 @@ type Operation_Delete struct {
 
 func (x *Operation_Delete) Reset() {
 	*x = Operation_Delete{}
-	mi := &file_api_apipb_api_proto_msgTypes[33]
+	mi := &file_api_apipb_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2915,7 @@ func (x *Operation_Delete) String() string {
 func (*Operation_Delete) ProtoMessage() {}
 
 func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[33]
+	mi := &file_api_apipb_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2928,7 @@ func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Delete.ProtoReflect.Descriptor instead.
 func (*Operation_Delete) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 3}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 3}
 }
 
 func (x *Operation_Delete) GetKey() string {
@@ -2864,14 +2956,16 @@ type Operation_Add struct {
 	// Gives the add a version of its own, where those of a batch would share one.
 	ReturnTotal bool `protobuf:"varint,5,opt,name=return_total,json=returnTotal,proto3" json:"return_total,omitempty"`
 	// The whole transaction is declined if the key has no value.
-	MustExist     bool `protobuf:"varint,6,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	MustExist bool `protobuf:"varint,6,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	// The whole transaction is declined if the total would be higher.
+	Max           *int64 `protobuf:"varint,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation_Add) Reset() {
 	*x = Operation_Add{}
-	mi := &file_api_apipb_api_proto_msgTypes[34]
+	mi := &file_api_apipb_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2977,7 @@ func (x *Operation_Add) String() string {
 func (*Operation_Add) ProtoMessage() {}
 
 func (x *Operation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[34]
+	mi := &file_api_apipb_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2990,7 @@ func (x *Operation_Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Add.ProtoReflect.Descriptor instead.
 func (*Operation_Add) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{20, 4}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 4}
 }
 
 func (x *Operation_Add) GetKey() string {
@@ -2941,6 +3035,13 @@ func (x *Operation_Add) GetMustExist() bool {
 	return false
 }
 
+func (x *Operation_Add) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
 // Exactly one field is set.
 type BatchCommitResponse_Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2952,7 +3053,7 @@ type BatchCommitResponse_Outcome struct {
 
 func (x *BatchCommitResponse_Outcome) Reset() {
 	*x = BatchCommitResponse_Outcome{}
-	mi := &file_api_apipb_api_proto_msgTypes[35]
+	mi := &file_api_apipb_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3065,7 @@ func (x *BatchCommitResponse_Outcome) String() string {
 func (*BatchCommitResponse_Outcome) ProtoMessage() {}
 
 func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[35]
+	mi := &file_api_apipb_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3078,7 @@ func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*BatchCommitResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *BatchCommitResponse_Outcome) GetCommitted() *CommitResponse {
@@ -3121,7 +3222,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x122\n" +
 	"\bprevious\x18\x03 \x01(\v2\x11.seam.api.v1.ItemH\x00R\bprevious\x88\x01\x01B\v\n" +
-	"\t_previous\"\xd8\x01\n" +
+	"\t_previous\"\xf7\x01\n" +
 	"\n" +
 	"AddRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
@@ -3130,13 +3231,15 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x03min\x18\x04 \x01(\x03H\x01R\x03min\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tH\x02R\trequestId\x88\x01\x01\x12!\n" +
-	"\frequest_date\x18\x06 \x01(\x03R\vrequestDateB\t\n" +
+	"\frequest_date\x18\x06 \x01(\x03R\vrequestDate\x12\x15\n" +
+	"\x03max\x18\a \x01(\x03H\x03R\x03max\x88\x01\x01B\t\n" +
 	"\a_amountB\x06\n" +
 	"\x04_minB\r\n" +
-	"\v_request_id\"A\n" +
+	"\v_request_idB\x06\n" +
+	"\x04_max\"A\n" +
 	"\vAddResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x03R\x05total\"\xf1\x01\n" +
+	"\x05total\x18\x02 \x01(\x03R\x05total\"\x90\x02\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
@@ -3146,12 +3249,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tH\x02R\trequestId\x88\x01\x01\x12!\n" +
 	"\frequest_date\x18\x06 \x01(\x03R\vrequestDate\x12\x1d\n" +
 	"\n" +
-	"must_exist\x18\a \x01(\bR\tmustExistB\t\n" +
+	"must_exist\x18\a \x01(\bR\tmustExist\x12\x15\n" +
+	"\x03max\x18\b \x01(\x03H\x03R\x03max\x88\x01\x01B\t\n" +
 	"\a_amountB\x06\n" +
 	"\x04_minB\r\n" +
-	"\v_request_id\"0\n" +
+	"\v_request_idB\x06\n" +
+	"\x04_max\"0\n" +
 	"\x10TransferResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\x89\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\xa5\x02\n" +
 	"\vTransaction\x126\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x16.seam.api.v1.ConditionR\n" +
@@ -3162,20 +3267,29 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\totherwise\x18\x03 \x03(\v2\x16.seam.api.v1.OperationR\totherwise\x12\"\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tH\x00R\trequestId\x88\x01\x01\x12!\n" +
-	"\frequest_date\x18\x05 \x01(\x03R\vrequestDateB\r\n" +
-	"\v_request_id\"\x8a\x01\n" +
+	"\frequest_date\x18\x05 \x01(\x03R\vrequestDate\x12\x1a\n" +
+	"\bbalanced\x18\x06 \x01(\bR\bbalancedB\r\n" +
+	"\v_request_id\"\xc0\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12%\n" +
 	"\x04span\x18\x03 \x01(\v2\x11.seam.api.v1.SpanR\x04span\x12'\n" +
-	"\x02is\x18\x04 \x01(\v2\x17.seam.api.v1.ComparisonR\x02is\"\x84\x01\n" +
+	"\x02is\x18\x04 \x01(\v2\x17.seam.api.v1.ComparisonR\x02is\x124\n" +
+	"\vcommit_time\x18\x05 \x01(\v2\x13.seam.api.v1.PeriodR\n" +
+	"commitTime\"c\n" +
+	"\x06Period\x12\x1b\n" +
+	"\x06before\x18\x01 \x01(\x03H\x00R\x06before\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"not_before\x18\x02 \x01(\x03H\x01R\tnotBefore\x88\x01\x01B\t\n" +
+	"\a_beforeB\r\n" +
+	"\v_not_before\"\x84\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x1f\n" +
 	"\vstart_bytes\x18\x02 \x01(\fR\n" +
 	"startBytes\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\tR\x03end\x12\x1b\n" +
 	"\tend_bytes\x18\x04 \x01(\fR\bendBytes\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\tR\x06prefix\"\xc1\a\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\"\xe0\a\n" +
 	"\tOperation\x12.\n" +
 	"\x03get\x18\x01 \x01(\v2\x1a.seam.api.v1.Operation.GetH\x00R\x03get\x12.\n" +
 	"\x03put\x18\x02 \x01(\v2\x1a.seam.api.v1.Operation.PutH\x00R\x03put\x127\n" +
@@ -3207,7 +3321,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x04kind\x1a7\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\xbd\x01\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\xdc\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x1b\n" +
@@ -3215,9 +3329,11 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x03min\x18\x04 \x01(\x03H\x01R\x03min\x88\x01\x01\x12!\n" +
 	"\freturn_total\x18\x05 \x01(\bR\vreturnTotal\x12\x1d\n" +
 	"\n" +
-	"must_exist\x18\x06 \x01(\bR\tmustExistB\t\n" +
+	"must_exist\x18\x06 \x01(\bR\tmustExist\x12\x15\n" +
+	"\x03max\x18\a \x01(\x03H\x02R\x03max\x88\x01\x01B\t\n" +
 	"\a_amountB\x06\n" +
 	"\x04_minB\x06\n" +
+	"\x04_maxB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\x06Result\x12*\n" +
 	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemH\x00R\x04item\x88\x01\x01\x12\x19\n" +
@@ -3260,14 +3376,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\xdd\x04\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\xec\x04\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\x05index\x18\x03 \x01(\x05H\x00R\x05index\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x04 \x01(\x03H\x01R\x05total\x88\x01\x01\x12!\n" +
 	"\ttimestamp\x18\x05 \x01(\x03H\x02R\ttimestamp\x88\x01\x01\x12\x1f\n" +
-	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xdd\x02\n" +
+	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xec\x02\n" +
 	"\x06Reason\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14REQUEST_ID_FORGOTTEN\x10\x01\x12\x0f\n" +
@@ -3275,7 +3391,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\n" +
 	"OVERLOADED\x10\x03\x12\v\n" +
 	"\aREFUSED\x10\x04\x12\r\n" +
-	"\tBELOW_MIN\x10\x05\x12\x14\n" +
+	"\tBELOW_MIN\x10\x05\x12\r\n" +
+	"\tABOVE_MAX\x10\x12\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x06\x12\f\n" +
 	"\bOVERFLOW\x10\a\x12\x11\n" +
 	"\rNOT_A_COUNTER\x10\b\x12\x0e\n" +
@@ -3322,7 +3439,7 @@ func file_api_apipb_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_apipb_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_apipb_api_proto_goTypes = []any{
 	(Comparison_Relation)(0),            // 0: seam.api.v1.Comparison.Relation
 	(RequestStatusResponse_State)(0),    // 1: seam.api.v1.RequestStatusResponse.State
@@ -3346,26 +3463,27 @@ var file_api_apipb_api_proto_goTypes = []any{
 	(*TransferResponse)(nil),            // 19: seam.api.v1.TransferResponse
 	(*Transaction)(nil),                 // 20: seam.api.v1.Transaction
 	(*Condition)(nil),                   // 21: seam.api.v1.Condition
-	(*Span)(nil),                        // 22: seam.api.v1.Span
-	(*Operation)(nil),                   // 23: seam.api.v1.Operation
-	(*Result)(nil),                      // 24: seam.api.v1.Result
-	(*CommitResponse)(nil),              // 25: seam.api.v1.CommitResponse
-	(*BatchCommitRequest)(nil),          // 26: seam.api.v1.BatchCommitRequest
-	(*BatchCommitResponse)(nil),         // 27: seam.api.v1.BatchCommitResponse
-	(*RequestStatusRequest)(nil),        // 28: seam.api.v1.RequestStatusRequest
-	(*RequestStatusResponse)(nil),       // 29: seam.api.v1.RequestStatusResponse
-	(*NowRequest)(nil),                  // 30: seam.api.v1.NowRequest
-	(*NowResponse)(nil),                 // 31: seam.api.v1.NowResponse
-	(*Error)(nil),                       // 32: seam.api.v1.Error
-	(*Operation_Get)(nil),               // 33: seam.api.v1.Operation.Get
-	(*Operation_Put)(nil),               // 34: seam.api.v1.Operation.Put
-	(*Operation_Field)(nil),             // 35: seam.api.v1.Operation.Field
-	(*Operation_Delete)(nil),            // 36: seam.api.v1.Operation.Delete
-	(*Operation_Add)(nil),               // 37: seam.api.v1.Operation.Add
-	(*BatchCommitResponse_Outcome)(nil), // 38: seam.api.v1.BatchCommitResponse.Outcome
+	(*Period)(nil),                      // 22: seam.api.v1.Period
+	(*Span)(nil),                        // 23: seam.api.v1.Span
+	(*Operation)(nil),                   // 24: seam.api.v1.Operation
+	(*Result)(nil),                      // 25: seam.api.v1.Result
+	(*CommitResponse)(nil),              // 26: seam.api.v1.CommitResponse
+	(*BatchCommitRequest)(nil),          // 27: seam.api.v1.BatchCommitRequest
+	(*BatchCommitResponse)(nil),         // 28: seam.api.v1.BatchCommitResponse
+	(*RequestStatusRequest)(nil),        // 29: seam.api.v1.RequestStatusRequest
+	(*RequestStatusResponse)(nil),       // 30: seam.api.v1.RequestStatusResponse
+	(*NowRequest)(nil),                  // 31: seam.api.v1.NowRequest
+	(*NowResponse)(nil),                 // 32: seam.api.v1.NowResponse
+	(*Error)(nil),                       // 33: seam.api.v1.Error
+	(*Operation_Get)(nil),               // 34: seam.api.v1.Operation.Get
+	(*Operation_Put)(nil),               // 35: seam.api.v1.Operation.Put
+	(*Operation_Field)(nil),             // 36: seam.api.v1.Operation.Field
+	(*Operation_Delete)(nil),            // 37: seam.api.v1.Operation.Delete
+	(*Operation_Add)(nil),               // 38: seam.api.v1.Operation.Add
+	(*BatchCommitResponse_Outcome)(nil), // 39: seam.api.v1.BatchCommitResponse.Outcome
 }
 var file_api_apipb_api_proto_depIdxs = []int32{
-	24, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
+	25, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
 	3,  // 1: seam.api.v1.ScanResponse.items:type_name -> seam.api.v1.Item
 	11, // 2: seam.api.v1.WatchResponse.changes:type_name -> seam.api.v1.Change
 	3,  // 3: seam.api.v1.Change.item:type_name -> seam.api.v1.Item
@@ -3375,55 +3493,56 @@ var file_api_apipb_api_proto_depIdxs = []int32{
 	12, // 7: seam.api.v1.DeleteRequest.conditions:type_name -> seam.api.v1.Comparison
 	3,  // 8: seam.api.v1.WriteResponse.previous:type_name -> seam.api.v1.Item
 	21, // 9: seam.api.v1.Transaction.conditions:type_name -> seam.api.v1.Condition
-	23, // 10: seam.api.v1.Transaction.operations:type_name -> seam.api.v1.Operation
-	23, // 11: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
-	22, // 12: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
+	24, // 10: seam.api.v1.Transaction.operations:type_name -> seam.api.v1.Operation
+	24, // 11: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
+	23, // 12: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
 	12, // 13: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
-	33, // 14: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
-	34, // 15: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
-	36, // 16: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
-	37, // 17: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
-	22, // 18: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
-	22, // 19: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
-	3,  // 20: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
-	3,  // 21: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
-	24, // 22: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
-	20, // 23: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
-	38, // 24: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
-	1,  // 25: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
-	2,  // 26: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
-	35, // 27: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
-	25, // 28: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
-	32, // 29: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
-	4,  // 30: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
-	5,  // 31: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
-	7,  // 32: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
-	13, // 33: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
-	14, // 34: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
-	16, // 35: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
-	18, // 36: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
-	20, // 37: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
-	26, // 38: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
-	28, // 39: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
-	30, // 40: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
-	9,  // 41: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
-	3,  // 42: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
-	6,  // 43: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
-	8,  // 44: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
-	15, // 45: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
-	15, // 46: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
-	17, // 47: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
-	19, // 48: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
-	25, // 49: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
-	27, // 50: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
-	29, // 51: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
-	31, // 52: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
-	10, // 53: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
-	42, // [42:54] is the sub-list for method output_type
-	30, // [30:42] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 14: seam.api.v1.Condition.commit_time:type_name -> seam.api.v1.Period
+	34, // 15: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
+	35, // 16: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
+	37, // 17: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
+	38, // 18: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
+	23, // 19: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
+	23, // 20: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
+	3,  // 21: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
+	3,  // 22: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
+	25, // 23: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
+	20, // 24: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
+	39, // 25: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
+	1,  // 26: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
+	2,  // 27: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
+	36, // 28: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
+	26, // 29: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
+	33, // 30: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
+	4,  // 31: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
+	5,  // 32: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
+	7,  // 33: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
+	13, // 34: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
+	14, // 35: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
+	16, // 36: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
+	18, // 37: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
+	20, // 38: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
+	27, // 39: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
+	29, // 40: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
+	31, // 41: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
+	9,  // 42: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
+	3,  // 43: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
+	6,  // 44: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
+	8,  // 45: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
+	15, // 46: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
+	15, // 47: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
+	17, // 48: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
+	19, // 49: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
+	26, // 50: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
+	28, // 51: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
+	30, // 52: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
+	32, // 53: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
+	10, // 54: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
+	43, // [43:55] is the sub-list for method output_type
+	31, // [31:43] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_apipb_api_proto_init() }
@@ -3450,7 +3569,8 @@ func file_api_apipb_api_proto_init() {
 	file_api_apipb_api_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[20].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[21].OneofWrappers = []any{
 		(*Operation_Get_)(nil),
 		(*Operation_Put_)(nil),
 		(*Operation_Delete_)(nil),
@@ -3458,24 +3578,24 @@ func file_api_apipb_api_proto_init() {
 		(*Operation_Scan)(nil),
 		(*Operation_DeleteSpan)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[32].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[33].OneofWrappers = []any{
 		(*Operation_Field_Text)(nil),
 		(*Operation_Field_CommitTime)(nil),
 		(*Operation_Field_BalanceOf)(nil),
 		(*Operation_Field_SequenceOf)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_apipb_api_proto_rawDesc), len(file_api_apipb_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

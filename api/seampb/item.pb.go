@@ -30,6 +30,8 @@ const (
 	Condition_VERSION  Condition_Target = 1
 	Condition_CREATED  Condition_Target = 2
 	Condition_MODIFIED Condition_Target = 3
+	// The transaction's own timestamp. Only a Check with no key has it. It needs cluster version 4.
+	Condition_COMMIT_TIME Condition_Target = 4
 )
 
 // Enum value maps for Condition_Target.
@@ -39,12 +41,14 @@ var (
 		1: "VERSION",
 		2: "CREATED",
 		3: "MODIFIED",
+		4: "COMMIT_TIME",
 	}
 	Condition_Target_value = map[string]int32{
-		"VALUE":    0,
-		"VERSION":  1,
-		"CREATED":  2,
-		"MODIFIED": 3,
+		"VALUE":       0,
+		"VERSION":     1,
+		"CREATED":     2,
+		"MODIFIED":    3,
+		"COMMIT_TIME": 4,
 	}
 )
 
@@ -286,17 +290,18 @@ const file_api_seampb_item_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
 	"\bmodified\x18\x03 \x01(\x10R\bmodified\x12\x18\n" +
 	"\acreated\x18\x04 \x01(\x10R\acreated\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x03R\aversion\"\x9f\x02\n" +
+	"\aversion\x18\x05 \x01(\x03R\aversion\"\xb0\x02\n" +
 	"\tCondition\x121\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x19.seam.v1.Condition.TargetR\x06target\x127\n" +
 	"\brelation\x18\x02 \x01(\x0e2\x1b.seam.v1.Condition.RelationR\brelation\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x03R\x06number\";\n" +
+	"\x06number\x18\x04 \x01(\x03R\x06number\"L\n" +
 	"\x06Target\x12\t\n" +
 	"\x05VALUE\x10\x00\x12\v\n" +
 	"\aVERSION\x10\x01\x12\v\n" +
 	"\aCREATED\x10\x02\x12\f\n" +
-	"\bMODIFIED\x10\x03\";\n" +
+	"\bMODIFIED\x10\x03\x12\x0f\n" +
+	"\vCOMMIT_TIME\x10\x04\";\n" +
 	"\bRelation\x12\t\n" +
 	"\x05EQUAL\x10\x00\x12\r\n" +
 	"\tNOT_EQUAL\x10\x01\x12\b\n" +

@@ -1300,8 +1300,10 @@ type Mutation struct {
 	// Empty means the end of the keyspace.
 	End []byte `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	// The mutation runs if all of these hold. If not, otherwise is tried.
-	Conditions    []*Condition `protobuf:"bytes,6,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	Otherwise     *Mutation    `protobuf:"bytes,7,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
+	Conditions []*Condition `protobuf:"bytes,6,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Otherwise  *Mutation    `protobuf:"bytes,7,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
+	// An ADD whose total would be higher changes nothing, and sets above_ceiling. It needs cluster version 4.
+	Ceiling       *int64 `protobuf:"zigzag64,8,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1383,6 +1385,13 @@ func (x *Mutation) GetOtherwise() *Mutation {
 		return x.Otherwise
 	}
 	return nil
+}
+
+func (x *Mutation) GetCeiling() int64 {
+	if x != nil && x.Ceiling != nil {
+		return *x.Ceiling
+	}
+	return 0
 }
 
 type Read struct {
@@ -1819,9 +1828,10 @@ type Response struct {
 	// How many mutations of the chain were passed over for their conditions. It
 	// equals the chain's length if none ran.
 	Skipped uint32 `protobuf:"varint,5,opt,name=skipped,proto3" json:"skipped,omitempty"`
-	// The counter after an ADD, or unchanged if below_floor.
-	Total      int64 `protobuf:"zigzag64,6,opt,name=total,proto3" json:"total,omitempty"`
-	BelowFloor bool  `protobuf:"varint,7,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
+	// The counter after an ADD, or unchanged if below_floor or above_ceiling.
+	Total        int64 `protobuf:"zigzag64,6,opt,name=total,proto3" json:"total,omitempty"`
+	BelowFloor   bool  `protobuf:"varint,7,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
+	AboveCeiling bool  `protobuf:"varint,400,opt,name=above_ceiling,json=aboveCeiling,proto3" json:"above_ceiling,omitempty"`
 	// A mutation ran after others were passed over. A record from before version.Strict does not say.
 	RanOtherwise bool `protobuf:"varint,102,opt,name=ran_otherwise,json=ranOtherwise,proto3" json:"ran_otherwise,omitempty"`
 	// A span delete was answered from its request ID's record. It is for the audit trail, and never leaves the node.
@@ -1947,6 +1957,13 @@ func (x *Response) GetTotal() int64 {
 func (x *Response) GetBelowFloor() bool {
 	if x != nil {
 		return x.BelowFloor
+	}
+	return false
+}
+
+func (x *Response) GetAboveCeiling() bool {
+	if x != nil {
+		return x.AboveCeiling
 	}
 	return false
 }
@@ -3542,7 +3559,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aSubject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
-	"\aeffects\x18\x03 \x01(\fR\aeffects\"\xca\x02\n" +
+	"\aeffects\x18\x03 \x01(\fR\aeffects\"\xf5\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3552,7 +3569,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x06 \x03(\v2\x12.seam.v1.ConditionR\n" +
 	"conditions\x12/\n" +
-	"\totherwise\x18\a \x01(\v2\x11.seam.v1.MutationR\totherwise\"J\n" +
+	"\totherwise\x18\a \x01(\v2\x11.seam.v1.MutationR\totherwise\x12\x1d\n" +
+	"\aceiling\x18\b \x01(\x12H\x01R\aceiling\x88\x01\x01\"J\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -3561,7 +3579,9 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x03ADD\x10\x03\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x04\x12\t\n" +
 	"\x05TOUCH\x10\x05B\b\n" +
-	"\x06_floor\"\xe1\x05\n" +
+	"\x06_floorB\n" +
+	"\n" +
+	"\b_ceiling\"\xe1\x05\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -3630,7 +3650,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05LOCKS\x10\x04\x12\b\n" +
 	"\x04KEEP\x10\x05\x12\t\n" +
-	"\x05CHECK\x10\x06\"\x80\b\n" +
+	"\x05CHECK\x10\x06\"\xa6\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3639,7 +3659,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\askipped\x18\x05 \x01(\rR\askipped\x12\x14\n" +
 	"\x05total\x18\x06 \x01(\x12R\x05total\x12\x1f\n" +
 	"\vbelow_floor\x18\a \x01(\bR\n" +
-	"belowFloor\x12#\n" +
+	"belowFloor\x12$\n" +
+	"\rabove_ceiling\x18\x90\x03 \x01(\bR\faboveCeiling\x12#\n" +
 	"\rran_otherwise\x18f \x01(\bR\franOtherwise\x12\x1b\n" +
 	"\breplayed\x18\xe2\x04 \x01(\bR\breplayed\x12#\n" +
 	"\x05items\x18\b \x03(\v2\r.seam.v1.ItemR\x05items\x12\x14\n" +

@@ -298,6 +298,10 @@ func (m *Mutation) CloneVT() *Mutation {
 		}
 		r.Conditions = tmpContainer
 	}
+	if rhs := m.Ceiling; rhs != nil {
+		tmpVal := *rhs
+		r.Ceiling = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -419,6 +423,7 @@ func (m *Response) CloneVT() *Response {
 	r.Skipped = m.Skipped
 	r.Total = m.Total
 	r.BelowFloor = m.BelowFloor
+	r.AboveCeiling = m.AboveCeiling
 	r.RanOtherwise = m.RanOtherwise
 	r.Replayed = m.Replayed
 	r.Count = m.Count
@@ -1287,6 +1292,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if !this.Otherwise.EqualVT(that.Otherwise) {
 		return false
 	}
+	if p, q := this.Ceiling, that.Ceiling; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1580,6 +1588,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if this.Spread != that.Spread {
+		return false
+	}
+	if this.AboveCeiling != that.AboveCeiling {
 		return false
 	}
 	if this.Fixed != that.Fixed {
@@ -3011,6 +3022,11 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ceiling != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Ceiling)<<1)^uint64((*m.Ceiling>>63))))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Otherwise != nil {
 		size, err := m.Otherwise.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3504,6 +3520,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.AboveCeiling {
+		i--
+		if m.AboveCeiling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Spread {
 		i--
@@ -5430,6 +5458,9 @@ func (m *Mutation) SizeVT() (n int) {
 		l = m.Otherwise.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Ceiling != nil {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.Ceiling))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5684,6 +5715,9 @@ func (m *Response) SizeVT() (n int) {
 		}
 	}
 	if m.Spread {
+		n += 3
+	}
+	if m.AboveCeiling {
 		n += 3
 	}
 	if m.Fixed {
@@ -8248,6 +8282,28 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.Ceiling = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9920,6 +9976,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Spread = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AboveCeiling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AboveCeiling = bool(v != 0)
 		case 525:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fixed", wireType)
@@ -15382,6 +15458,28 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.Ceiling = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17039,6 +17137,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Spread = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AboveCeiling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AboveCeiling = bool(v != 0)
 		case 525:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fixed", wireType)

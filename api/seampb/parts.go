@@ -25,7 +25,7 @@ func (t *Txn) Parts(yield func(Part) bool) {
 
 func (t *Txn) eachPart(yield func(Part) bool) bool {
 	for _, c := range t.GetChecks() {
-		if !yield(Part{Key: c.GetKey(), End: c.GetEnd()}) {
+		if !c.IsOfTime() && !yield(Part{Key: c.GetKey(), End: c.GetEnd()}) {
 			return false
 		}
 	}

@@ -152,6 +152,7 @@ const (
 	Decline_FAILED Decline_Reason = 5
 	// The values that must come with the answer or that it touches, for both branches, are over 2 MiB. No step is named.
 	Decline_READS_TOO_LARGE Decline_Reason = 6
+	Decline_ABOVE_CEILING   Decline_Reason = 7
 )
 
 // Enum value maps for Decline_Reason.
@@ -164,6 +165,7 @@ var (
 		4: "ABSENT",
 		5: "FAILED",
 		6: "READS_TOO_LARGE",
+		7: "ABOVE_CEILING",
 	}
 	Decline_Reason_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -173,6 +175,7 @@ var (
 		"ABSENT":          4,
 		"FAILED":          5,
 		"READS_TOO_LARGE": 6,
+		"ABOVE_CEILING":   7,
 	}
 )
 
@@ -434,7 +437,9 @@ type Step struct {
 	// An ADD to an absent key declines the transaction.
 	MustExist bool `protobuf:"varint,9,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
 	// What is inserted in the value of a PUT, in the order of their offsets.
-	Placeholders  []*Placeholder `protobuf:"bytes,10,rep,name=placeholders,proto3" json:"placeholders,omitempty"`
+	Placeholders []*Placeholder `protobuf:"bytes,10,rep,name=placeholders,proto3" json:"placeholders,omitempty"`
+	// If an ADD's total would be higher, the whole transaction is declined. It needs cluster version 4.
+	Ceiling       *int64 `protobuf:"zigzag64,11,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +542,13 @@ func (x *Step) GetPlaceholders() []*Placeholder {
 		return x.Placeholders
 	}
 	return nil
+}
+
+func (x *Step) GetCeiling() int64 {
+	if x != nil && x.Ceiling != nil {
+		return *x.Ceiling
+	}
+	return 0
 }
 
 // Placeholder stands for a decimal number that is known only once the transaction runs.
@@ -829,7 +841,7 @@ type Decline struct {
 	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The step's index in its branch.
 	Step uint32 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
-	// The counter as the step found it, with BELOW_FLOOR and OVERFLOW.
+	// The counter as the step found it, with BELOW_FLOOR, ABOVE_CEILING and OVERFLOW.
 	Counter int64 `protobuf:"zigzag64,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	// As in the step's result, had there been one.
 	Before *Item `protobuf:"bytes,100,opt,name=before,proto3" json:"before,omitempty"`
@@ -934,7 +946,7 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x120\n" +
 	"\tcondition\x18\x03 \x01(\v2\x12.seam.v1.ConditionR\tconditionB\x06\n" +
-	"\x04_end\"\x9f\x03\n" +
+	"\x04_end\"\xca\x03\n" +
 	"\x04Step\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.seam.v1.Step.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
@@ -948,7 +960,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\n" +
 	"must_exist\x18\t \x01(\bR\tmustExist\x128\n" +
 	"\fplaceholders\x18\n" +
-	" \x03(\v2\x14.seam.v1.PlaceholderR\fplaceholders\"O\n" +
+	" \x03(\v2\x14.seam.v1.PlaceholderR\fplaceholders\x12\x1d\n" +
+	"\aceiling\x18\v \x01(\x12H\x02R\aceiling\x88\x01\x01\"O\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04READ\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -960,7 +973,9 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x06NESTED\x10\x05\x12\b\n" +
 	"\x04FAIL\x10\x06B\x06\n" +
 	"\x04_endB\b\n" +
-	"\x06_floor\"\x9a\x01\n" +
+	"\x06_floorB\n" +
+	"\n" +
+	"\b_ceiling\"\x9a\x01\n" +
 	"\vPlaceholder\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.seam.v1.Placeholder.KindR\x04kind\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x10\n" +
@@ -984,14 +999,14 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\rvalue_omitted\x18\x02 \x01(\bR\fvalueOmitted\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x12R\x05total\x12'\n" +
 	"\x06nested\x18\x04 \x01(\v2\x0f.seam.v1.BranchR\x06nested\x12#\n" +
-	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\"\xb1\x02\n" +
+	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\"\xc5\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x12R\acounter\x12%\n" +
 	"\x06before\x18d \x01(\v2\r.seam.v1.ItemR\x06before\x12\x14\n" +
-	"\x05depth\x18e \x01(\rR\x05depth\"x\n" +
+	"\x05depth\x18e \x01(\rR\x05depth\"\x8b\x01\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vBELOW_FLOOR\x10\x01\x12\f\n" +
@@ -1001,7 +1016,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x04\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x05\x12\x13\n" +
-	"\x0fREADS_TOO_LARGE\x10\x06B#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x0fREADS_TOO_LARGE\x10\x06\x12\x11\n" +
+	"\rABOVE_CEILING\x10\aB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_txn_proto_rawDescOnce sync.Once

@@ -116,6 +116,7 @@ func newAdd() *cobra.Command {
 	}
 	id := addRequestIDFlag(cmd)
 	floor := cmd.Flags().String("min", "", "if the total would be below `M`, change nothing and exit with 3")
+	ceiling := cmd.Flags().String("max", "", "likewise if it would be above `M`")
 	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
 		delta, err := parseNumber(string(args[1]))
 		if err != nil {
@@ -129,7 +130,17 @@ func newAdd() *cobra.Command {
 			}
 			options = append(options, client.Floor(least))
 		}
+		if cmd.Flags().Changed("max") {
+			most, err := parseNumber(*ceiling)
+			if err != nil {
+				return err
+			}
+			options = append(options, client.Ceiling(most))
+		}
 		r, err := c.Add(ctx, args[0], delta, options...)
+		if errors.Is(err, client.ErrAboveCeiling) {
+			return exitError{exitNo, fmt.Errorf("key %q holds %d, and adding %d would leave it above the maximum of %s", args[0], r.Total, delta, *ceiling)}
+		}
 		if errors.Is(err, client.ErrBelowFloor) {
 			return exitError{exitNo, fmt.Errorf("key %q holds %d, and adding %d would leave it below the minimum of %s", args[0], r.Total, delta, *floor)}
 		}

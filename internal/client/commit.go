@@ -8,7 +8,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// Why an add can fail, besides [ErrBelowFloor]. Each is also an ErrInvalid.
+// Why an add can fail, besides [ErrBelowFloor] and [ErrAboveCeiling]. Each is also an ErrInvalid.
 var (
 	// ErrOverflow means that the total would not fit in 64 bits.
 	ErrOverflow = fmt.Errorf("%w: the total would overflow 64 bits", ErrInvalid)
@@ -33,17 +33,22 @@ var (
 // A LegError names the leg for which a transaction did not happen. It is an answer, not
 // a failure to get one: a repeat under the same [RequestID] gets it again.
 type LegError struct {
-	// Leg is the leg's number, and Key its key or the start of its span.
+	// Leg is the leg's number, and Key its key or the start of its span. A condition on the commit time has none.
 	Leg int
 	Key []byte
-	// Err is ErrConditionFailed, ErrBelowFloor, ErrAbsent, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
+	// Err is ErrConditionFailed, ErrBelowFloor, ErrAboveCeiling, ErrAbsent, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
 	// Only after the first have the legs of [Txn.Else] happened.
 	Err error
-	// Total is the counter as the leg found it, with ErrBelowFloor and ErrOverflow.
+	// Total is the counter as the leg found it, with ErrBelowFloor, ErrAboveCeiling and ErrOverflow.
 	Total int64
 }
 
-func (e *LegError) Error() string { return fmt.Sprintf("leg %d, on key %q: %v", e.Leg, e.Key, e.Err) }
+func (e *LegError) Error() string {
+	if len(e.Key) == 0 {
+		return fmt.Sprintf("leg %d, on the commit time: %v", e.Leg, e.Err)
+	}
+	return fmt.Sprintf("leg %d, on key %q: %v", e.Leg, e.Key, e.Err)
+}
 
 func (e *LegError) Unwrap() error { return e.Err }
 
@@ -90,7 +95,7 @@ func (c *Client) Commit(ctx context.Context, txn *Txn, options ...WriteOption) (
 // GoCommit is to [Client.Commit] what [Client.Go] is to [Client.Do].
 func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, error), options ...WriteOption) {
 	o := mergeWriteOptions(options)
-	if err := cmp.Or(txn.err, o.check(aCommit)); err != nil {
+	if err := cmp.Or(txn.err, o.check(aCommit), txn.checkBalance()); err != nil {
 		done(TxnResult{}, err)
 		return
 	}
@@ -122,6 +127,7 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 
 var declines = map[seampb.Decline_Reason]error{
 	seampb.Decline_BELOW_FLOOR:   ErrBelowFloor,
+	seampb.Decline_ABOVE_CEILING: ErrAboveCeiling,
 	seampb.Decline_ABSENT:        ErrAbsent,
 	seampb.Decline_OVERFLOW:      ErrOverflow,
 	seampb.Decline_NOT_A_COUNTER: ErrNotCounter,

@@ -40,13 +40,15 @@ var (
 	// ErrBelowFloor means that an add would have gone below its Floor. It is also
 	// an ErrConditionFailed.
 	ErrBelowFloor = fmt.Errorf("%w: the total would be below the floor", ErrConditionFailed)
+	// ErrAboveCeiling means that an add would have gone above its Ceiling. It is also an ErrConditionFailed.
+	ErrAboveCeiling = fmt.Errorf("%w: the total would be above the ceiling", ErrConditionFailed)
 	// ErrTooOld means that the read's timestamp is older than the kept history.
 	ErrTooOld = scan.ErrTooOld
 	// ErrFuture means that the read's timestamp is too far ahead of the clock.
 	ErrFuture = scan.ErrFuture
 	// ErrInvalid means that the request is wrong in itself, or for the key's value.
 	ErrInvalid = plan.ErrInvalid
-	// ErrRefused means that the certificate does not allow the request, that a range cannot be changed in that way as
+	// ErrRefused means that the certificate does not allow the request, that it must wait for an upgrade, that a range cannot be changed in that way as
 	// things stand, or that a whole range has no room for another [RequestID]. One busy key spills in its place.
 	ErrRefused = plan.ErrRefused
 	// ErrClosed means that the client was closed.

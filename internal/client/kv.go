@@ -128,7 +128,7 @@ func (c *Client) Delete(ctx context.Context, key []byte, options ...WriteOption)
 }
 
 // Add adds delta to a counter, which is decimal text and 0 if absent. The new
-// value is [Result.Total]. It may be declined with [ErrBelowFloor], [ErrAbsent], [ErrOverflow] or [ErrNotCounter].
+// value is [Result.Total]. It may be declined with [ErrBelowFloor], [ErrAboveCeiling], [ErrAbsent], [ErrOverflow] or [ErrNotCounter].
 func (c *Client) Add(ctx context.Context, key []byte, delta int64, options ...WriteOption) (Result, error) {
 	return c.Do(ctx, OpAdd(key, delta, options...))
 }
@@ -222,8 +222,8 @@ func (op *Op) validateChain(chain *seampb.Mutation, kind *callKind) error {
 			return invalid("a span is deleted by DeleteSpan")
 		case slices.Contains(m.Conditions, nil): // a node would receive it as "the value is empty"
 			return invalid("a condition is nil")
-		case (m.Floor != nil || m.Delta != 0) && m.Kind != seampb.Mutation_ADD, len(m.Value) > 0 && m.Kind != seampb.Mutation_PUT:
-			return invalid("only an add takes a delta or a floor, and only a put a value")
+		case (m.Floor != nil || m.Ceiling != nil || m.Delta != 0) && m.Kind != seampb.Mutation_ADD, len(m.Value) > 0 && m.Kind != seampb.Mutation_PUT:
+			return invalid("only an add takes a delta, a floor or a ceiling, and only a put a value")
 		}
 	}
 	if err := op.write.check(kind); err != nil || op.write.requestID == "" {
@@ -244,6 +244,9 @@ func (op *Op) fill(k *call) {
 		chain.Kind, chain.Value, chain.Delta, chain.Conditions = op.kind, op.value, op.delta, op.write.conditions
 		if op.write.given.has(optFloor) {
 			k.floor, chain.Floor = op.write.floor, &k.floor
+		}
+		if op.write.given.has(optCeiling) {
+			chain.Ceiling = new(op.write.ceiling)
 		}
 		if op.needs != needsNothing {
 			if k.condition.Value = op.old; op.needs != needsOld {
@@ -270,6 +273,8 @@ func (k *call) resultOf(resp *seampb.Response, err error) (Result, error) {
 	switch {
 	case resp.BelowFloor:
 		err = ErrBelowFloor
+	case resp.AboveCeiling:
+		err = ErrAboveCeiling
 	case k.mustExist && !r.Found:
 		err = ErrAbsent
 	case k.branches > 0 && r.Skipped >= k.branches:

@@ -189,6 +189,7 @@ type WriteOption struct {
 	requestID  string
 	date       int64
 	floor      int64
+	ceiling    int64
 	conditions []*seampb.Condition
 	eachPiece  func(Piece) error
 	// err is what was wrong with the option when it was made.
@@ -200,11 +201,11 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 	for i := range options {
 		option := &options[i]
 		if again := o.given & option.given; again.has(optRequestID) && o.requestID != option.requestID ||
-			again.has(optFloor) && o.floor != option.floor || again.has(optEachPiece) {
-			o.err = cmp.Or(o.err, invalid("a RequestID, a Floor or an EachPiece is given twice, and only one could count"))
+			again.has(optFloor) && o.floor != option.floor || again.has(optCeiling) && o.ceiling != option.ceiling || again.has(optEachPiece) {
+			o.err = cmp.Or(o.err, invalid("a RequestID, a Floor, a Ceiling or an EachPiece is given twice, and only one could count"))
 		}
 		o.requestID, o.date, o.floor = cmp.Or(o.requestID, option.requestID), cmp.Or(o.date, option.date), cmp.Or(o.floor, option.floor)
-		if option.eachPiece != nil {
+		if o.ceiling = cmp.Or(o.ceiling, option.ceiling); option.eachPiece != nil {
 			o.eachPiece = option.eachPiece
 		}
 		o.given, o.conditions, o.err = o.given|option.given, append(o.conditions, option.conditions...), cmp.Or(o.err, option.err)
@@ -213,7 +214,12 @@ func mergeWriteOptions(options []WriteOption) (o WriteOption) {
 }
 
 // check returns why a call cannot honor the option, if it cannot.
-func (o *WriteOption) check(by *callKind) error { return cmp.Or(o.err, by.refuse(o.given)) }
+func (o *WriteOption) check(by *callKind) error {
+	if o.given.has(optFloor) && o.given.has(optCeiling) && o.floor > o.ceiling {
+		return invalid("the minimum, %d, is above the maximum, %d", o.floor, o.ceiling)
+	}
+	return cmp.Or(o.err, by.refuse(o.given))
+}
 
 // RequestID names a write. Made again with the same name and key, by any
 // client, it changes nothing and returns the first result. Names are kept for
@@ -259,6 +265,9 @@ func checkDate(date int64) error {
 
 // Floor makes an add fail with [ErrBelowFloor] if the total would be lower.
 func Floor(floor int64) WriteOption { return WriteOption{given: optFloor, floor: floor} }
+
+// Ceiling makes an add fail with [ErrAboveCeiling] if the total would be higher. A [Txn.Transfer] applies it to the credit.
+func Ceiling(ceiling int64) WriteOption { return WriteOption{given: optCeiling, ceiling: ceiling} }
 
 // WithPrevious makes a write return the value that the key had before.
 func WithPrevious() WriteOption { return WriteOption{given: optPrevious} }
@@ -318,4 +327,14 @@ func NotPutSince(timestamp int64) *seampb.Condition {
 // ModifiedAt holds if the key's [Item.Modified] is timestamp. An absent key's is 0.
 func ModifiedAt(timestamp int64) *seampb.Condition {
 	return &seampb.Condition{Target: seampb.Condition_MODIFIED, Number: timestamp}
+}
+
+// Before is for [Txn.IfCommitTime]. It holds if the transaction's timestamp is earlier than one in Unix nanoseconds.
+func Before(timestamp int64) *seampb.Condition {
+	return &seampb.Condition{Target: seampb.Condition_COMMIT_TIME, Relation: seampb.Condition_LESS, Number: timestamp}
+}
+
+// NotBefore holds exactly when [Before] does not.
+func NotBefore(timestamp int64) *seampb.Condition {
+	return &seampb.Condition{Target: seampb.Condition_COMMIT_TIME, Relation: seampb.Condition_GREATER, Number: min(timestamp, timestamp-1)}
 }

@@ -8,6 +8,7 @@ type optionSet uint32
 const (
 	optRequestID optionSet = 1 << iota
 	optFloor
+	optCeiling
 	optPrevious
 	optTotal
 	optMustExist
@@ -34,7 +35,7 @@ const (
 )
 
 var optionNames = [...]string{
-	"RequestID, which in a transaction belongs to Commit", "Floor", "WithPrevious", "WithTotal", "MustExist", "If", "EachPiece", "FromStart", "ToEnd",
+	"RequestID, which in a transaction belongs to Commit", "Floor", "Ceiling", "WithPrevious", "WithTotal", "MustExist", "If", "EachPiece", "FromStart", "ToEnd",
 	"At", "Recent", "Snapshot", "Covering", "OnNode or PreferNode", "Limit", "KeysOnly", "Reverse", "ForPaging",
 }
 
@@ -55,14 +56,14 @@ var (
 	aDigest   = &callKind{"Digest", optsOfAnyRead}
 
 	aPutOrDelete = &callKind{"a put or a delete", optRequestID | optValue | optIf}
-	anAdd        = &callKind{"an add", optRequestID | optValue | optIf | optFloor | optMustExist}
+	anAdd        = &callKind{"an add", optRequestID | optValue | optIf | optFloor | optCeiling | optMustExist}
 	aChain       = &callKind{"a chain of mutations", optRequestID | optValue}
 	aSpanDelete  = &callKind{"DeleteSpan", optRequestID | optEachPiece}
 	aQuestion    = &callKind{"a question about a request", optRequestID}
 
 	aCommit       = &callKind{"Commit", optRequestID}
 	aLeg          = &callKind{"a leg that puts or deletes", optValue | optIf}
-	aLegThatAdds  = &callKind{"a leg that adds", optValue | optIf | optFloor | optMustExist}
+	aLegThatAdds  = &callKind{"a leg that adds", optValue | optIf | optFloor | optCeiling | optMustExist}
 	aLegOverASpan = &callKind{"a leg that deletes a span", optValue | optIf}
 )
 

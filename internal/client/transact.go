@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -61,6 +62,9 @@ func (c *Client) transact(ctx context.Context, t *seampb.Txn, asked time.Duratio
 	own := &both.own
 	own.Checks, own.Then, own.Otherwise, own.RequestId, own.Date, own.Whole = t.Checks, t.Then, t.Otherwise, t.RequestId, t.Date, t.Whole
 	own.Ordered, own.Archival = t.Ordered, t.Archival
+	if t.NeedsVersionFour() && !slices.ContainsFunc(t.Checks, (*seampb.Check).IsOfTime) {
+		own.Checks = append(slices.Clip(t.Checks), seampb.AnyTime)
+	}
 	if both.Txn, own.Call = own, max(rand.Uint64(), 1); len(t.RequestId) == 0 && t.Date == 0 {
 		own.RequestId = generateID(t)
 		own.Generated = own.RequestId != nil
@@ -115,9 +119,15 @@ func (k *call) prepareTxn() {
 	}
 }
 
+// unknownToRelease03 is how a node of that release refuses a check of the commit time, such as seampb.AnyTime.
+const unknownToRelease03 = "a check has no condition, or an unknown target or relation"
+
 // judgeTxn is judge for a transaction.
 func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	req, now := k.req.Txn, k.c.mono()
+	if e.Message == unknownToRelease03 {
+		e = &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.WhyNotUpgraded}
+	}
 	if e.Unfit {
 		k.coordinator.unfitUntil.Store(int64(now + passOver))
 		k.turn, k.scout = 0, false

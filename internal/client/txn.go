@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"fmt"
+	"math/big"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -26,6 +27,7 @@ type Txn struct {
 	hasElse   bool
 	whole     bool
 	archival  bool
+	balanced  bool
 	err       error
 }
 
@@ -36,7 +38,7 @@ func NewTxn() *Txn {
 }
 
 // Transfer moves an amount from one counter to another. It is two legs: the debit,
-// which takes the options, such as a [Floor], and the credit, which takes only [WithTotal] and [MustExist].
+// which takes the options, such as a [Floor], and the credit, which takes only a [Ceiling], [WithTotal] and [MustExist].
 func (t *Txn) Transfer(from, to []byte, amount int64, options ...WriteOption) *Txn {
 	if amount < 0 { // the floor would guard the wrong account
 		t.refuse("the amount of a transfer is negative")
@@ -44,11 +46,13 @@ func (t *Txn) Transfer(from, to []byte, amount int64, options ...WriteOption) *T
 		t.refuse("the transfer is from a counter to itself, which would be written twice")
 	}
 	o := mergeWriteOptions(options)
-	return t.Add(from, -amount, o).Add(to, amount, WriteOption{given: o.given & (optValue | optMustExist)})
+	credit := WriteOption{given: o.given & (optValue | optMustExist | optCeiling), ceiling: o.ceiling}
+	o.given &^= optCeiling
+	return t.Add(from, -amount, o).Add(to, amount, credit)
 }
 
-// Add adds delta to a counter, which is decimal text and 0 if absent. Below its [Floor],
-// the whole transaction is declined. Several adds to one key run in turn, each with its own floor.
+// Add adds delta to a counter, which is decimal text and 0 if absent. Below its [Floor] or above its [Ceiling],
+// the whole transaction is declined. Several adds to one key run in turn, each within its own bounds.
 func (t *Txn) Add(key []byte, delta int64, options ...WriteOption) *Txn {
 	return t.write(aLegThatAdds, &seampb.Step{Kind: seampb.Step_ADD, Key: key, Delta: delta}, options)
 }
@@ -141,6 +145,50 @@ func (t *Txn) IfSpan(start, end []byte, conditions ...*seampb.Condition) *Txn {
 	return t
 }
 
+// IfCommitTime makes the transaction depend on its own timestamp, by [Before] and [NotBefore].
+// It then shares a version of a counter with no other.
+func (t *Txn) IfCommitTime(conditions ...*seampb.Condition) *Txn {
+	const secondsIn2001 = 1e9 // a smaller number is meant as the beginning of time
+	if len(conditions) == 0 {
+		t.refuse("a condition on the commit time needs a time that it is before, or not before")
+	}
+	for _, c := range conditions {
+		at := c.GetNumber()
+		if c.GetRelation() == seampb.Condition_GREATER {
+			at = max(at, at+1)
+		}
+		if c.GetTarget() != seampb.Condition_COMMIT_TIME {
+			t.refuse("IfCommitTime takes only Before and NotBefore")
+		} else if err := seampb.CheckDate(at); err != nil && (at < 0 || at >= secondsIn2001) {
+			t.refuse("the commit time: " + err.Error())
+		}
+	}
+	return t.If(nil, conditions...)
+}
+
+// Balanced makes the transaction [ErrInvalid] unless the deltas of its adds sum to 0, and likewise those after [Txn.Else].
+func (t *Txn) Balanced() *Txn {
+	t.balanced = true
+	return t
+}
+
+func (t *Txn) checkBalance() error {
+	if !t.balanced {
+		return nil
+	}
+	for _, succeeded := range [...]bool{true, false} {
+		var sum, delta big.Int // 64 bits could wrap round to 0
+		steps, _ := t.branch(succeeded)
+		for _, s := range steps {
+			sum.Add(&sum, delta.SetInt64(s.Delta))
+		}
+		if sum.Sign() != 0 {
+			return invalid("the transaction is not balanced: its adds sum to %s, and not to 0", sum.String())
+		}
+	}
+	return nil
+}
+
 // Else begins the legs that happen in place of the others if a condition fails. Reads
 // there show why it did. They have no conditions of their own.
 func (t *Txn) Else() *Txn {
@@ -179,6 +227,9 @@ func (t *Txn) write(kind *callKind, s *seampb.Step, options []WriteOption) *Txn 
 	o := mergeWriteOptions(options)
 	if t.note(o.check(kind)); o.given.has(optFloor) {
 		s.Floor = new(o.floor)
+	}
+	if o.given.has(optCeiling) {
+		s.Ceiling = new(o.ceiling)
 	}
 	s.WantValue, s.MustExist = o.given.has(optValue), o.given.has(optMustExist)
 	t.check(s.Key, s.End, o.conditions)

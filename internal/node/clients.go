@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
@@ -72,6 +73,13 @@ func (n *Node) addressOf(store uint64) string {
 	return ""
 }
 
+func (n *Node) clusterVersion() version.Version {
+	if in := n.instance.Load(); in != nil {
+		return in.version()
+	}
+	return 0
+}
+
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.NewInside(client.Host{
 		Local: local{n.server}, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn, Hindered: rpc.Excuse,
@@ -80,7 +88,7 @@ func (n *Node) makeClient() (err error) {
 		return err
 	}
 	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now,
-		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf,
+		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf, Version: n.clusterVersion,
 	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })
 	return nil

@@ -601,3 +601,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [At a node's second freeze, writes waited 6 s](../decisions/stalls.md#the-client) | |
 | [A node that kept freezing got its leaders back each time](../decisions/stalls.md#the-probation) | |
 | [Emptied ranges never merged while scans crossed them](../decisions/load-by-cost.md) | |
+| [The packages took a late refusal for the answer to a lost attempt](refusal-after-a-lost-attempt.md) | |

@@ -160,13 +160,14 @@ class AsyncClient:
         amount: int,
         *,
         min: int | None = None,
+        max: int | None = None,
         request_id: str | None = None,
         request_date: int | None = None,
         timeout: float | None = None,
     ) -> Added:
-        """Adds to a counter, which is decimal text and 0 if absent. It is declined if the total would be below min."""
+        """Adds to a counter, which is decimal text and 0 if absent. It is declined if the total would be below min or above max."""
         amount, min = check.integer("the amount", amount), check.optional_integer("min", min)
-        request = wire.AddRequest(key_bytes=check.key(key), amount=amount, min=min)
+        request = wire.AddRequest(key_bytes=check.key(key), amount=amount, min=min, max=check.optional_integer("max", max))
         answer = await self._write("Add", request, wire.AddResponse, request_id, request_date, timeout)
         return Added(answer.timestamp, answer.total)
 
@@ -177,6 +178,7 @@ class AsyncClient:
         amount: int,
         *,
         min: int | None = None,
+        max: int | None = None,
         allow_overdraft: bool = False,
         must_exist: bool = True,
         request_id: str | None = None,
@@ -185,9 +187,9 @@ class AsyncClient:
     ) -> Committed:
         """Moves an amount between two counters.
 
-        It is declined if the payer would be left below min, which is 0 by default, or if an account is absent.
+        It is declined if the payer would be left below min, which is 0 by default, or the payee above max, or if an account is absent.
         """
-        transaction = Transaction().transfer(payer, payee, amount, min=min, allow_overdraft=allow_overdraft, must_exist=must_exist)
+        transaction = Transaction().transfer(payer, payee, amount, min=min, max=max, allow_overdraft=allow_overdraft, must_exist=must_exist)
         return await self.commit(transaction, request_id=request_id, request_date=request_date, timeout=timeout)
 
     async def commit(

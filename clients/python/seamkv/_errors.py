@@ -1,4 +1,4 @@
-DECLINES = {"BELOW_MIN", "CONDITION_FAILED", "KEY_ABSENT", "NOT_A_COUNTER", "OVERFLOW", "READS_TOO_LARGE"}
+DECLINES = {"BELOW_MIN", "ABOVE_MAX", "CONDITION_FAILED", "KEY_ABSENT", "NOT_A_COUNTER", "OVERFLOW", "READS_TOO_LARGE"}
 MISTAKES = {"INVALID", "OTHER_CLUSTER", "PERMISSION_DENIED", "REQUEST_ID_REUSED", "TIMESTAMP_IN_FUTURE", "TIMESTAMP_TOO_OLD"}
 
 
@@ -22,7 +22,7 @@ class DeclinedError(SeamError):
 
     # The condition or the operation of a transaction that was the cause, counted from 0. A transfer is two operations.
     index: int | None = None
-    # The counter as it stood, with BELOW_MIN.
+    # The counter as it stood, with BELOW_MIN and ABOVE_MAX.
     total: int | None = None
 
 

@@ -65,6 +65,21 @@ class Transaction:
         self._message.conditions.append(condition)
         return self
 
+    def before(self, timestamp: int) -> "Transaction":
+        """Requires that the transaction's own timestamp is earlier than one in Unix nanoseconds."""
+        self._message.conditions.add(commit_time=wire.Period(before=check.integer("the time", timestamp)))
+        return self
+
+    def not_before(self, timestamp: int) -> "Transaction":
+        """Holds exactly when before does not."""
+        self._message.conditions.add(commit_time=wire.Period(not_before=check.integer("the time", timestamp)))
+        return self
+
+    def balanced(self) -> "Transaction":
+        """Makes the transaction invalid unless its adds sum to 0, and likewise those after otherwise."""
+        self._message.balanced = True
+        return self
+
     def otherwise(self) -> "Transaction":
         """Makes the operations that follow run only if a condition fails. Without any, the transaction is then declined."""
         self._branch = self._message.otherwise
@@ -97,12 +112,22 @@ class Transaction:
         self._branch.add(delete_span=span)
         return self._wrote(span.start_bytes)
 
-    def add(self, key: Data, amount: int, *, min: int | None = None, must_exist: bool = False, return_total: bool = False) -> "Transaction":
-        """Adds to a counter, which is decimal text and 0 if absent. If it would be below min, the transaction is declined."""
+    def add(
+        self,
+        key: Data,
+        amount: int,
+        *,
+        min: int | None = None,
+        max: int | None = None,
+        must_exist: bool = False,
+        return_total: bool = False,
+    ) -> "Transaction":
+        """Adds to a counter, which is decimal text and 0 if absent. If it would be below min or above max, the transaction is declined."""
         add = wire.Operation.Add(
             key_bytes=check.key(key),
             amount=check.integer("the amount", amount),
             min=check.optional_integer("min", min),
+            max=check.optional_integer("max", max),
             must_exist=check.flag("must_exist", must_exist),
             return_total=check.flag("return_total", return_total),
         )
@@ -110,11 +135,20 @@ class Transaction:
         return self._wrote(add.key_bytes)
 
     def transfer(
-        self, payer: Data, payee: Data, amount: int, *, min: int | None = None, allow_overdraft: bool = False, must_exist: bool = True
+        self,
+        payer: Data,
+        payee: Data,
+        amount: int,
+        *,
+        min: int | None = None,
+        max: int | None = None,
+        allow_overdraft: bool = False,
+        must_exist: bool = True,
     ) -> "Transaction":
-        """Is two adds. It is declined if the payer would be left below min, which is 0 by default, or if an account is absent."""
+        """Is two adds. It is declined if the payer would be left below min, which is 0 by default, or the payee above max,
+        or if an account is absent."""
         payer, payee, amount = check.key(payer), check.key(payee), check.integer("the amount", amount)
-        min, must_exist = check.optional_integer("min", min), check.flag("must_exist", must_exist)
+        min, max, must_exist = check.optional_integer("min", min), check.optional_integer("max", max), check.flag("must_exist", must_exist)
         if amount < 0:
             raise invalid("the amount is negative: exchange the payer and the payee")
         if payer == payee:
@@ -124,7 +158,7 @@ class Transaction:
         elif min is not None:
             raise invalid("give either min or allow_overdraft")
         self._branch.add(add=wire.Operation.Add(key_bytes=payer, amount=-amount, min=min, must_exist=must_exist))
-        self._branch.add(add=wire.Operation.Add(key_bytes=payee, amount=amount, must_exist=must_exist))
+        self._branch.add(add=wire.Operation.Add(key_bytes=payee, amount=amount, max=max, must_exist=must_exist))
         return self._wrote(payer)
 
     def _wrote(self, key: bytes) -> "Transaction":

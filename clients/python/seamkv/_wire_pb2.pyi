@@ -7,20 +7,22 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AddRequest(_message.Message):
-    __slots__ = ["amount", "key", "key_bytes", "min", "request_date", "request_id"]
+    __slots__ = ["amount", "key", "key_bytes", "max", "min", "request_date", "request_id"]
     AMOUNT_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
     MIN_FIELD_NUMBER: _ClassVar[int]
     REQUEST_DATE_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     amount: int
     key: str
     key_bytes: bytes
+    max: int
     min: int
     request_date: int
     request_id: str
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., request_id: _Optional[str] = ..., request_date: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., request_id: _Optional[str] = ..., request_date: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
 
 class AddResponse(_message.Message):
     __slots__ = ["timestamp", "total"]
@@ -116,15 +118,17 @@ class Comparison(_message.Message):
     def __init__(self, relation: _Optional[_Union[Comparison.Relation, str]] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., version: _Optional[int] = ..., created: _Optional[int] = ..., modified: _Optional[int] = ..., exists: bool = ...) -> None: ...
 
 class Condition(_message.Message):
-    __slots__ = ["key", "key_bytes", "span"]
+    __slots__ = ["commit_time", "key", "key_bytes", "span"]
+    COMMIT_TIME_FIELD_NUMBER: _ClassVar[int]
     IS_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
+    commit_time: Period
     key: str
     key_bytes: bytes
     span: Span
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., span: _Optional[_Union[Span, _Mapping]] = ..., **kwargs) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., span: _Optional[_Union[Span, _Mapping]] = ..., commit_time: _Optional[_Union[Period, _Mapping]] = ..., **kwargs) -> None: ...
 
 class DeleteRequest(_message.Message):
     __slots__ = ["conditions", "key", "key_bytes", "request_date", "request_id", "return_previous"]
@@ -152,6 +156,7 @@ class Error(_message.Message):
     __slots__ = ["index", "message", "reason", "replayed", "timestamp", "total"]
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
+    ABOVE_MAX: Error.Reason
     BELOW_MIN: Error.Reason
     CONDITION_FAILED: Error.Reason
     INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -227,20 +232,22 @@ class NowResponse(_message.Message):
 class Operation(_message.Message):
     __slots__ = ["add", "delete", "delete_span", "get", "put", "scan"]
     class Add(_message.Message):
-        __slots__ = ["amount", "key", "key_bytes", "min", "must_exist", "return_total"]
+        __slots__ = ["amount", "key", "key_bytes", "max", "min", "must_exist", "return_total"]
         AMOUNT_FIELD_NUMBER: _ClassVar[int]
         KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
         KEY_FIELD_NUMBER: _ClassVar[int]
+        MAX_FIELD_NUMBER: _ClassVar[int]
         MIN_FIELD_NUMBER: _ClassVar[int]
         MUST_EXIST_FIELD_NUMBER: _ClassVar[int]
         RETURN_TOTAL_FIELD_NUMBER: _ClassVar[int]
         amount: int
         key: str
         key_bytes: bytes
+        max: int
         min: int
         must_exist: bool
         return_total: bool
-        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., return_total: bool = ..., must_exist: bool = ...) -> None: ...
+        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., return_total: bool = ..., must_exist: bool = ..., max: _Optional[int] = ...) -> None: ...
     class Delete(_message.Message):
         __slots__ = ["key", "key_bytes"]
         KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -292,6 +299,14 @@ class Operation(_message.Message):
     put: Operation.Put
     scan: Span
     def __init__(self, get: _Optional[_Union[Operation.Get, _Mapping]] = ..., put: _Optional[_Union[Operation.Put, _Mapping]] = ..., delete: _Optional[_Union[Operation.Delete, _Mapping]] = ..., add: _Optional[_Union[Operation.Add, _Mapping]] = ..., scan: _Optional[_Union[Span, _Mapping]] = ..., delete_span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
+
+class Period(_message.Message):
+    __slots__ = ["before", "not_before"]
+    BEFORE_FIELD_NUMBER: _ClassVar[int]
+    NOT_BEFORE_FIELD_NUMBER: _ClassVar[int]
+    before: int
+    not_before: int
+    def __init__(self, before: _Optional[int] = ..., not_before: _Optional[int] = ...) -> None: ...
 
 class PutRequest(_message.Message):
     __slots__ = ["conditions", "key", "key_bytes", "request_date", "request_id", "return_previous", "value", "value_bytes"]
@@ -418,35 +433,39 @@ class Status(_message.Message):
     def __init__(self, details: _Optional[_Iterable[_Union[Status.Detail, _Mapping]]] = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ["conditions", "operations", "otherwise", "request_date", "request_id"]
+    __slots__ = ["balanced", "conditions", "operations", "otherwise", "request_date", "request_id"]
+    BALANCED_FIELD_NUMBER: _ClassVar[int]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     OTHERWISE_FIELD_NUMBER: _ClassVar[int]
     REQUEST_DATE_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    balanced: bool
     conditions: _containers.RepeatedCompositeFieldContainer[Condition]
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
     otherwise: _containers.RepeatedCompositeFieldContainer[Operation]
     request_date: int
     request_id: str
-    def __init__(self, conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., otherwise: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., request_id: _Optional[str] = ..., request_date: _Optional[int] = ...) -> None: ...
+    def __init__(self, conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., otherwise: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., request_id: _Optional[str] = ..., request_date: _Optional[int] = ..., balanced: bool = ...) -> None: ...
 
 class TransferRequest(_message.Message):
-    __slots__ = ["amount", "min", "must_exist", "request_date", "request_id", "to"]
+    __slots__ = ["amount", "max", "min", "must_exist", "request_date", "request_id", "to"]
     AMOUNT_FIELD_NUMBER: _ClassVar[int]
     FROM_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
     MIN_FIELD_NUMBER: _ClassVar[int]
     MUST_EXIST_FIELD_NUMBER: _ClassVar[int]
     REQUEST_DATE_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
     amount: int
+    max: int
     min: int
     must_exist: bool
     request_date: int
     request_id: str
     to: str
-    def __init__(self, to: _Optional[str] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., request_id: _Optional[str] = ..., request_date: _Optional[int] = ..., must_exist: bool = ..., **kwargs) -> None: ...
+    def __init__(self, to: _Optional[str] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., request_id: _Optional[str] = ..., request_date: _Optional[int] = ..., must_exist: bool = ..., max: _Optional[int] = ..., **kwargs) -> None: ...
 
 class TransferResponse(_message.Message):
     __slots__ = ["timestamp"]

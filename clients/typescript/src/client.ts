@@ -111,7 +111,7 @@ export interface RequestStatus {
 
 const writeOptions = ["requestId", "requestDate", "timeoutMs"] as const;
 const putOptions = [...writeOptions, "when", "returnPrevious"] as const;
-const transferOptions = [...writeOptions, "min", "allowOverdraft", "mustExist"] as const;
+const transferOptions = [...writeOptions, "min", "max", "allowOverdraft", "mustExist"] as const;
 const readOptions = ["at", "recent", "timeoutMs"] as const;
 
 /** A client of one cluster. Share it among all of a program's calls, so that their transactions go in batches. */
@@ -200,10 +200,15 @@ export class Client {
     return writtenOf(await this.#unary(call, "Delete", request, wire.WriteResponseSchema));
   }
 
-  /** Adds to a counter, which is decimal text and 0 if absent. It is declined if the total would be below `min`. */
-  async add(key: Data, amount: Integer, options: WriteOptions & { min?: Integer } = {}): Promise<{ timestamp: bigint; total: bigint }> {
-    input.only(options, [...writeOptions, "min"]);
-    const add = { keyBytes: input.key(key), amount: input.integer("the amount", amount), min: input.optionalInteger("min", options.min) };
+  /** Adds to a counter, which is decimal text and 0 if absent. It is declined if the total would be below `min` or above `max`. */
+  async add(
+    key: Data,
+    amount: Integer,
+    options: WriteOptions & { min?: Integer; max?: Integer } = {},
+  ): Promise<{ timestamp: bigint; total: bigint }> {
+    input.only(options, [...writeOptions, "min", "max"]);
+    const [min, max] = [input.optionalInteger("min", options.min), input.optionalInteger("max", options.max)];
+    const add = { keyBytes: input.key(key), amount: input.integer("the amount", amount), min, max };
     const [call, request] = await this.#newWrite(wire.AddRequestSchema, add, options);
     const { timestamp, total } = await this.#unary(call, "Add", request, wire.AddResponseSchema);
     return { timestamp, total };
@@ -212,8 +217,8 @@ export class Client {
   /** Moves an amount between two counters. By default it refuses an overdraft and a missing account. */
   async transfer(from: Data, to: Data, amount: Integer, options: WriteOptions & TransferGuards = {}): Promise<Committed> {
     input.only(options, transferOptions);
-    const { min, allowOverdraft, mustExist } = options;
-    return this.#commit(new Transaction().transfer(from, to, amount, { min, allowOverdraft, mustExist }), options);
+    const { min, max, allowOverdraft, mustExist } = options;
+    return this.#commit(new Transaction().transfer(from, to, amount, { min, max, allowOverdraft, mustExist }), options);
   }
 
   async commit(transaction: Transaction, options: WriteOptions = {}): Promise<Committed> {

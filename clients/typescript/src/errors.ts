@@ -1,5 +1,13 @@
 /** Why a request was declined. A repeat under the same request ID is declined again. */
-export const declines = ["BELOW_MIN", "CONDITION_FAILED", "KEY_ABSENT", "NOT_A_COUNTER", "OVERFLOW", "READS_TOO_LARGE"] as const;
+export const declines = [
+  "BELOW_MIN",
+  "ABOVE_MAX",
+  "CONDITION_FAILED",
+  "KEY_ABSENT",
+  "NOT_A_COUNTER",
+  "OVERFLOW",
+  "READS_TOO_LARGE",
+] as const;
 
 /** What may be wrong with a request. */
 export const mistakes = [
@@ -40,7 +48,7 @@ export class DeclinedError extends SeamError {
   override readonly name = "DeclinedError";
   /** The condition or the operation of a transaction that was the cause, counted from 0. A transfer is two operations. */
   index?: number;
-  /** The counter as it stood, with BELOW_MIN. */
+  /** The counter as it stood, with BELOW_MIN and ABOVE_MAX. */
   total?: bigint;
 }
 

@@ -20,6 +20,8 @@ export type Field = string | { commitTime: true } | { balanceOf: string } | { se
 export interface AddGuards {
   /** Declines the transaction if the total would be lower. */
   min?: Integer;
+  /** Declines it if the total would be higher. */
+  max?: Integer;
   /** Declines it if the key has no value. */
   mustExist?: boolean;
   /** Puts the total in the operation's result. */
@@ -29,6 +31,8 @@ export interface AddGuards {
 export interface TransferGuards {
   /** The least that the payer may be left with. It is 0 by default. */
   min?: Integer;
+  /** The most that the payee may be left with. */
+  max?: Integer;
   /** Lets the payer go below 0 without limit, in place of `min`. */
   allowOverdraft?: boolean;
   /** Unless this is false, the transfer is declined if either account is absent. */
@@ -42,6 +46,7 @@ export class Transaction {
   readonly #conditions: MessageInitShape<typeof wire.ConditionSchema>[] = [];
   readonly #operations: Operation[] = [];
   #otherwise: Operation[] | undefined;
+  #balanced = false;
   /** @internal */
   firstWritten: Uint8Array | undefined;
 
@@ -50,6 +55,24 @@ export class Transaction {
     const isSpan = typeof subject === "object" && !(subject instanceof Uint8Array);
     const where = isSpan ? { span: spanOf(subject) } : { keyBytes: input.key(subject) };
     this.#conditions.push({ ...where, is: comparisonOf(comparison) });
+    return this;
+  }
+
+  /** Requires that the transaction's own timestamp is earlier than one in Unix nanoseconds. */
+  before(timestamp: bigint): this {
+    this.#conditions.push({ commitTime: { before: input.integer("the time", timestamp) } });
+    return this;
+  }
+
+  /** Holds exactly when `before` does not. */
+  notBefore(timestamp: bigint): this {
+    this.#conditions.push({ commitTime: { notBefore: input.integer("the time", timestamp) } });
+    return this;
+  }
+
+  /** Makes the transaction invalid unless its adds sum to 0, and likewise those after `otherwise`. */
+  balanced(): this {
+    this.#balanced = true;
     return this;
   }
 
@@ -85,11 +108,12 @@ export class Transaction {
 
   /** Adds to a counter, which is decimal text and 0 if absent. */
   add(key: Data, amount: Integer, guards: AddGuards = {}): this {
-    input.only(guards, ["min", "mustExist", "returnTotal"]);
+    input.only(guards, ["min", "max", "mustExist", "returnTotal"]);
     const value = {
       keyBytes: input.key(key),
       amount: input.integer("the amount", amount),
       min: input.optionalInteger("min", guards.min),
+      max: input.optionalInteger("max", guards.max),
       mustExist: input.flag("mustExist", guards.mustExist),
       returnTotal: input.flag("returnTotal", guards.returnTotal),
     };
@@ -98,11 +122,11 @@ export class Transaction {
 
   /** Is two adds. By default it refuses an overdraft and a missing account. */
   transfer(from: Data, to: Data, amount: Integer, guards: TransferGuards = {}): this {
-    input.only(guards, ["min", "allowOverdraft", "mustExist"]);
+    input.only(guards, ["min", "max", "allowOverdraft", "mustExist"]);
     const [payer, payee, sum] = [input.key(from), input.key(to), input.integer("the amount", amount)];
     const mustExist = input.flag("mustExist", guards.mustExist, true);
     const overdraft = input.flag("allowOverdraft", guards.allowOverdraft);
-    const min = input.optionalInteger("min", guards.min);
+    const [min, max] = [input.optionalInteger("min", guards.min), input.optionalInteger("max", guards.max)];
     if (sum < 0n) {
       throw invalid("the amount is negative: exchange the payer and the payee");
     }
@@ -114,12 +138,13 @@ export class Transaction {
     }
     const debit = { keyBytes: payer, amount: -sum, min: overdraft ? undefined : (min ?? 0n), mustExist };
     this.#then({ case: "add", value: debit }, payer);
-    return this.#then({ case: "add", value: { keyBytes: payee, amount: sum, mustExist } });
+    return this.#then({ case: "add", value: { keyBytes: payee, amount: sum, max, mustExist } });
   }
 
   /** @internal Returns a copy, which later calls do not change. */
   message(): MessageInitShape<typeof wire.TransactionSchema> {
-    return { conditions: this.#conditions.slice(), operations: this.#operations.slice(), otherwise: this.#otherwise?.slice() };
+    const [conditions, operations] = [this.#conditions.slice(), this.#operations.slice()];
+    return { conditions, operations, otherwise: this.#otherwise?.slice(), balanced: this.#balanced };
   }
 
   #then(kind: Operation["kind"], written?: Uint8Array): this {

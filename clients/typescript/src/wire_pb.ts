@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgZzZWFta3YiwgEKBEl0ZW0SEAoDa2V5GAEgASgJSACIAQESFgoJa2V5X2J5dGVzGAIgASgMSAGIAQESEgoFdmFsdWUYAyABKAlIAogBARIYCgt2YWx1ZV9ieXRlcxgEIAEoDEgDiAEBEhAKCG1vZGlmaWVkGAUgASgDEg8KB2NyZWF0ZWQYBiABKAMSDwoHdmVyc2lvbhgHIAEoA0IGCgRfa2V5QgwKCl9rZXlfYnl0ZXNCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlcyJUCgpHZXRSZXF1ZXN0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSDwoCYXQYAyABKANIAIgBARIOCgZyZWNlbnQYBCABKAhCBQoDX2F0IksKD0JhdGNoR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJEhIKCmtleXNfYnl0ZXMYAiADKAwSDwoCYXQYAyABKANIAIgBAUIFCgNfYXQiRgoQQmF0Y2hHZXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSHwoHcmVzdWx0cxgCIAMoCzIOLnNlYW1rdi5SZXN1bHQi4gEKC1NjYW5SZXF1ZXN0Eg0KBXN0YXJ0GAEgASgJEhMKC3N0YXJ0X2J5dGVzGAIgASgMEgsKA2VuZBgDIAEoCRIRCgllbmRfYnl0ZXMYBCABKAwSDgoGcHJlZml4GAUgASgJEg0KBWxpbWl0GAYgASgFEhEKCWtleXNfb25seRgHIAEoCBIPCgJhdBgIIAEoA0gAiAEBEg4KBnJlY2VudBgJIAEoCBIQCghzbmFwc2hvdBgKIAEoCBISCgpwYWdlX3Rva2VuGAsgASgJEg8KB3JldmVyc2UYDCABKAhCBQoDX2F0IlcKDFNjYW5SZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSGwoFaXRlbXMYAiADKAsyDC5zZWFta3YuSXRlbRIXCg9uZXh0X3BhZ2VfdG9rZW4YAyABKAkivQEKDFdhdGNoUmVxdWVzdBINCgVzdGFydBgBIAEoCRITCgtzdGFydF9ieXRlcxgCIAEoDBILCgNlbmQYAyABKAkSEQoJZW5kX2J5dGVzGAQgASgMEg4KBnByZWZpeBgFIAEoCRISCgVhZnRlchgGIAEoA0gAiAEBEhcKD3JldHVybl9wcmV2aW91cxgHIAEoCBIVCghwb3NpdGlvbhgIIAEoCUgBiAEBQggKBl9hZnRlckILCglfcG9zaXRpb24iVgoNV2F0Y2hSZXNwb25zZRIfCgdjaGFuZ2VzGAEgAygLMg4uc2VhbWt2LkNoYW5nZRISCgpjaGVja3BvaW50GAIgASgDEhAKCHBvc2l0aW9uGAMgASgJImcKBkNoYW5nZRIaCgRpdGVtGAEgASgLMgwuc2VhbWt2Lkl0ZW0SDwoHZGVsZXRlZBgCIAEoCBIeCghwcmV2aW91cxgDIAEoCzIMLnNlYW1rdi5JdGVtEhAKCGFyY2hpdmVkGAQgASgIIvcBCgpDb21wYXJpc29uEi0KCHJlbGF0aW9uGAEgASgOMhsuc2VhbWt2LkNvbXBhcmlzb24uUmVsYXRpb24SDwoFdmFsdWUYAiABKAlIABIVCgt2YWx1ZV9ieXRlcxgDIAEoDEgAEhEKB3ZlcnNpb24YBCABKANIABIRCgdjcmVhdGVkGAUgASgDSAASEgoIbW9kaWZpZWQYBiABKANIABIQCgZleGlzdHMYByABKAhIACI7CghSZWxhdGlvbhIJCgVFUVVBTBAAEg0KCU5PVF9FUVVBTBABEggKBExFU1MQAhILCgdHUkVBVEVSEANCCQoHb3BlcmFuZCLzAQoKUHV0UmVxdWVzdBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEhIKBXZhbHVlGAMgASgJSACIAQESGAoLdmFsdWVfYnl0ZXMYBCABKAxIAYgBARImCgpjb25kaXRpb25zGAUgAygLMhIuc2VhbWt2LkNvbXBhcmlzb24SFwoPcmV0dXJuX3ByZXZpb3VzGAYgASgIEhcKCnJlcXVlc3RfaWQYByABKAlIAogBARIUCgxyZXF1ZXN0X2RhdGUYCCABKANCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlc0INCgtfcmVxdWVzdF9pZCKuAQoNRGVsZXRlUmVxdWVzdBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEiYKCmNvbmRpdGlvbnMYAyADKAsyEi5zZWFta3YuQ29tcGFyaXNvbhIXCg9yZXR1cm5fcHJldmlvdXMYBCABKAgSFwoKcmVxdWVzdF9pZBgFIAEoCUgAiAEBEhQKDHJlcXVlc3RfZGF0ZRgGIAEoA0INCgtfcmVxdWVzdF9pZCJjCg1Xcml0ZVJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAxINCgVmb3VuZBgCIAEoCBIjCghwcmV2aW91cxgDIAEoCzIMLnNlYW1rdi5JdGVtSACIAQFCCwoJX3ByZXZpb3VzIqQBCgpBZGRSZXF1ZXN0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSEwoGYW1vdW50GAMgASgDSACIAQESEAoDbWluGAQgASgDSAGIAQESFwoKcmVxdWVzdF9pZBgFIAEoCUgCiAEBEhQKDHJlcXVlc3RfZGF0ZRgGIAEoA0IJCgdfYW1vdW50QgYKBF9taW5CDQoLX3JlcXVlc3RfaWQiLwoLQWRkUmVzcG9uc2USEQoJdGltZXN0YW1wGAEgASgDEg0KBXRvdGFsGAIgASgDIrcBCg9UcmFuc2ZlclJlcXVlc3QSDAoEZnJvbRgBIAEoCRIKCgJ0bxgCIAEoCRITCgZhbW91bnQYAyABKANIAIgBARIQCgNtaW4YBCABKANIAYgBARIXCgpyZXF1ZXN0X2lkGAUgASgJSAKIAQESFAoMcmVxdWVzdF9kYXRlGAYgASgDEhIKCm11c3RfZXhpc3QYByABKAhCCQoHX2Ftb3VudEIGCgRfbWluQg0KC19yZXF1ZXN0X2lkIiUKEFRyYW5zZmVyUmVzcG9uc2USEQoJdGltZXN0YW1wGAEgASgDIr8BCgtUcmFuc2FjdGlvbhIlCgpjb25kaXRpb25zGAEgAygLMhEuc2VhbWt2LkNvbmRpdGlvbhIlCgpvcGVyYXRpb25zGAIgAygLMhEuc2VhbWt2Lk9wZXJhdGlvbhIkCglvdGhlcndpc2UYAyADKAsyES5zZWFta3YuT3BlcmF0aW9uEhcKCnJlcXVlc3RfaWQYBCABKAlIAIgBARIUCgxyZXF1ZXN0X2RhdGUYBSABKANCDQoLX3JlcXVlc3RfaWQiZwoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSGgoEc3BhbhgDIAEoCzIMLnNlYW1rdi5TcGFuEh4KAmlzGAQgASgLMhIuc2VhbWt2LkNvbXBhcmlzb24iWgoEU3BhbhINCgVzdGFydBgBIAEoCRITCgtzdGFydF9ieXRlcxgCIAEoDBILCgNlbmQYAyABKAkSEQoJZW5kX2J5dGVzGAQgASgMEg4KBnByZWZpeBgFIAEoCSLPBQoJT3BlcmF0aW9uEiQKA2dldBgBIAEoCzIVLnNlYW1rdi5PcGVyYXRpb24uR2V0SAASJAoDcHV0GAIgASgLMhUuc2VhbWt2Lk9wZXJhdGlvbi5QdXRIABIqCgZkZWxldGUYAyABKAsyGC5zZWFta3YuT3BlcmF0aW9uLkRlbGV0ZUgAEiQKA2FkZBgEIAEoCzIVLnNlYW1rdi5PcGVyYXRpb24uQWRkSAASHAoEc2NhbhgFIAEoCzIMLnNlYW1rdi5TcGFuSAASIwoLZGVsZXRlX3NwYW4YBiABKAsyDC5zZWFta3YuU3BhbkgAGiUKA0dldBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMGpYBCgNQdXQSCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBISCgV2YWx1ZRgDIAEoCUgAiAEBEhgKC3ZhbHVlX2J5dGVzGAQgASgMSAGIAQESJwoGZmllbGRzGAUgAygLMhcuc2VhbWt2Lk9wZXJhdGlvbi5GaWVsZEIICgZfdmFsdWVCDgoMX3ZhbHVlX2J5dGVzGmMKBUZpZWxkEg4KBHRleHQYASABKAlIABIVCgtjb21taXRfdGltZRgCIAEoCEgAEhQKCmJhbGFuY2Vfb2YYAyABKAlIABIVCgtzZXF1ZW5jZV9vZhgEIAEoCUgAQgYKBGtpbmQaKAoGRGVsZXRlEgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwaiQEKA0FkZBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEhMKBmFtb3VudBgDIAEoA0gAiAEBEhAKA21pbhgEIAEoA0gBiAEBEhQKDHJldHVybl90b3RhbBgFIAEoCBISCgptdXN0X2V4aXN0GAYgASgIQgkKB19hbW91bnRCBgoEX21pbkIGCgRraW5kIm0KBlJlc3VsdBIfCgRpdGVtGAEgASgLMgwuc2VhbWt2Lkl0ZW1IAIgBARISCgV0b3RhbBgCIAEoA0gBiAEBEhsKBWl0ZW1zGAMgAygLMgwuc2VhbWt2Lkl0ZW1CBwoFX2l0ZW1CCAoGX3RvdGFsImkKDkNvbW1pdFJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAxIRCglzdWNjZWVkZWQYAiABKAgSEAoIcmVwbGF5ZWQYAyABKAgSHwoHcmVzdWx0cxgEIAMoCzIOLnNlYW1rdi5SZXN1bHQiPwoSQmF0Y2hDb21taXRSZXF1ZXN0EikKDHRyYW5zYWN0aW9ucxgBIAMoCzITLnNlYW1rdi5UcmFuc2FjdGlvbiLCAQoTQmF0Y2hDb21taXRSZXNwb25zZRI1CghvdXRjb21lcxgBIAMoCzIjLnNlYW1rdi5CYXRjaENvbW1pdFJlc3BvbnNlLk91dGNvbWUadAoHT3V0Y29tZRIuCgljb21taXR0ZWQYASABKAsyFi5zZWFta3YuQ29tbWl0UmVzcG9uc2VIAIgBARIhCgVlcnJvchgCIAEoCzINLnNlYW1rdi5FcnJvckgBiAEBQgwKCl9jb21taXR0ZWRCCAoGX2Vycm9yInUKFFJlcXVlc3RTdGF0dXNSZXF1ZXN0EhIKCnJlcXVlc3RfaWQYASABKAkSFAoMcmVxdWVzdF9kYXRlGAIgASgDEgsKA2tleRgDIAEoCRIRCglrZXlfYnl0ZXMYBCABKAwSEwoLdHJhbnNhY3Rpb24YBSABKAgiqAEKFVJlcXVlc3RTdGF0dXNSZXNwb25zZRIyCgVzdGF0ZRgBIAEoDjIjLnNlYW1rdi5SZXF1ZXN0U3RhdHVzUmVzcG9uc2UuU3RhdGUSEQoJdGltZXN0YW1wGAIgASgDIkgKBVN0YXRlEgsKB1VOS05PV04QABIKCgZBQlNFTlQQARILCgdBUFBMSUVEEAISDAoIREVDTElORUQQAxILCgdQQVJUSUFMEAQiDAoKTm93UmVxdWVzdCIgCgtOb3dSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMipAQKBUVycm9yEiQKBnJlYXNvbhgBIAEoDjIULnNlYW1rdi5FcnJvci5SZWFzb24SDwoHbWVzc2FnZRgCIAEoCRISCgVpbmRleBgDIAEoBUgAiAEBEhIKBXRvdGFsGAQgASgDSAGIAQESFgoJdGltZXN0YW1wGAUgASgDSAKIAQESFQoIcmVwbGF5ZWQYBiABKAhIA4gBASLdAgoGUmVhc29uEhMKD09VVENPTUVfVU5LTk9XThAAEhgKFFJFUVVFU1RfSURfRk9SR09UVEVOEAESDwoLVU5BVkFJTEFCTEUQAhIOCgpPVkVSTE9BREVEEAMSCwoHUkVGVVNFRBAEEg0KCUJFTE9XX01JThAFEhQKEENPTkRJVElPTl9GQUlMRUQQBhIMCghPVkVSRkxPVxAHEhEKDU5PVF9BX0NPVU5URVIQCBIOCgpLRVlfQUJTRU5UEA8SEwoPUkVBRFNfVE9PX0xBUkdFEBASCwoHSU5WQUxJRBAJEhUKEVJFUVVFU1RfSURfUkVVU0VEEAoSFQoRUEVSTUlTU0lPTl9ERU5JRUQQCxIVChFUSU1FU1RBTVBfVE9PX09MRBAMEhcKE1RJTUVTVEFNUF9JTl9GVVRVUkUQDRIRCg1PVEhFUl9DTFVTVEVSEBESDQoJTk9UX0ZPVU5EEA5CCAoGX2luZGV4QggKBl90b3RhbEIMCgpfdGltZXN0YW1wQgsKCV9yZXBsYXllZCJbCgZTdGF0dXMSJgoHZGV0YWlscxgDIAMoCzIVLnNlYW1rdi5TdGF0dXMuRGV0YWlsGikKBkRldGFpbBIQCgh0eXBlX3VybBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIkCgxFbmNvZGVkQmF0Y2gSFAoMdHJhbnNhY3Rpb25zGAEgAygMYgZwcm90bzM");
+  fileDesc("Cgp3aXJlLnByb3RvEgZzZWFta3YiwgEKBEl0ZW0SEAoDa2V5GAEgASgJSACIAQESFgoJa2V5X2J5dGVzGAIgASgMSAGIAQESEgoFdmFsdWUYAyABKAlIAogBARIYCgt2YWx1ZV9ieXRlcxgEIAEoDEgDiAEBEhAKCG1vZGlmaWVkGAUgASgDEg8KB2NyZWF0ZWQYBiABKAMSDwoHdmVyc2lvbhgHIAEoA0IGCgRfa2V5QgwKCl9rZXlfYnl0ZXNCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlcyJUCgpHZXRSZXF1ZXN0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSDwoCYXQYAyABKANIAIgBARIOCgZyZWNlbnQYBCABKAhCBQoDX2F0IksKD0JhdGNoR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJEhIKCmtleXNfYnl0ZXMYAiADKAwSDwoCYXQYAyABKANIAIgBAUIFCgNfYXQiRgoQQmF0Y2hHZXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSHwoHcmVzdWx0cxgCIAMoCzIOLnNlYW1rdi5SZXN1bHQi4gEKC1NjYW5SZXF1ZXN0Eg0KBXN0YXJ0GAEgASgJEhMKC3N0YXJ0X2J5dGVzGAIgASgMEgsKA2VuZBgDIAEoCRIRCgllbmRfYnl0ZXMYBCABKAwSDgoGcHJlZml4GAUgASgJEg0KBWxpbWl0GAYgASgFEhEKCWtleXNfb25seRgHIAEoCBIPCgJhdBgIIAEoA0gAiAEBEg4KBnJlY2VudBgJIAEoCBIQCghzbmFwc2hvdBgKIAEoCBISCgpwYWdlX3Rva2VuGAsgASgJEg8KB3JldmVyc2UYDCABKAhCBQoDX2F0IlcKDFNjYW5SZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSGwoFaXRlbXMYAiADKAsyDC5zZWFta3YuSXRlbRIXCg9uZXh0X3BhZ2VfdG9rZW4YAyABKAkivQEKDFdhdGNoUmVxdWVzdBINCgVzdGFydBgBIAEoCRITCgtzdGFydF9ieXRlcxgCIAEoDBILCgNlbmQYAyABKAkSEQoJZW5kX2J5dGVzGAQgASgMEg4KBnByZWZpeBgFIAEoCRISCgVhZnRlchgGIAEoA0gAiAEBEhcKD3JldHVybl9wcmV2aW91cxgHIAEoCBIVCghwb3NpdGlvbhgIIAEoCUgBiAEBQggKBl9hZnRlckILCglfcG9zaXRpb24iVgoNV2F0Y2hSZXNwb25zZRIfCgdjaGFuZ2VzGAEgAygLMg4uc2VhbWt2LkNoYW5nZRISCgpjaGVja3BvaW50GAIgASgDEhAKCHBvc2l0aW9uGAMgASgJImcKBkNoYW5nZRIaCgRpdGVtGAEgASgLMgwuc2VhbWt2Lkl0ZW0SDwoHZGVsZXRlZBgCIAEoCBIeCghwcmV2aW91cxgDIAEoCzIMLnNlYW1rdi5JdGVtEhAKCGFyY2hpdmVkGAQgASgIIvcBCgpDb21wYXJpc29uEi0KCHJlbGF0aW9uGAEgASgOMhsuc2VhbWt2LkNvbXBhcmlzb24uUmVsYXRpb24SDwoFdmFsdWUYAiABKAlIABIVCgt2YWx1ZV9ieXRlcxgDIAEoDEgAEhEKB3ZlcnNpb24YBCABKANIABIRCgdjcmVhdGVkGAUgASgDSAASEgoIbW9kaWZpZWQYBiABKANIABIQCgZleGlzdHMYByABKAhIACI7CghSZWxhdGlvbhIJCgVFUVVBTBAAEg0KCU5PVF9FUVVBTBABEggKBExFU1MQAhILCgdHUkVBVEVSEANCCQoHb3BlcmFuZCLzAQoKUHV0UmVxdWVzdBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEhIKBXZhbHVlGAMgASgJSACIAQESGAoLdmFsdWVfYnl0ZXMYBCABKAxIAYgBARImCgpjb25kaXRpb25zGAUgAygLMhIuc2VhbWt2LkNvbXBhcmlzb24SFwoPcmV0dXJuX3ByZXZpb3VzGAYgASgIEhcKCnJlcXVlc3RfaWQYByABKAlIAogBARIUCgxyZXF1ZXN0X2RhdGUYCCABKANCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlc0INCgtfcmVxdWVzdF9pZCKuAQoNRGVsZXRlUmVxdWVzdBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEiYKCmNvbmRpdGlvbnMYAyADKAsyEi5zZWFta3YuQ29tcGFyaXNvbhIXCg9yZXR1cm5fcHJldmlvdXMYBCABKAgSFwoKcmVxdWVzdF9pZBgFIAEoCUgAiAEBEhQKDHJlcXVlc3RfZGF0ZRgGIAEoA0INCgtfcmVxdWVzdF9pZCJjCg1Xcml0ZVJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAxINCgVmb3VuZBgCIAEoCBIjCghwcmV2aW91cxgDIAEoCzIMLnNlYW1rdi5JdGVtSACIAQFCCwoJX3ByZXZpb3VzIr4BCgpBZGRSZXF1ZXN0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSEwoGYW1vdW50GAMgASgDSACIAQESEAoDbWluGAQgASgDSAGIAQESFwoKcmVxdWVzdF9pZBgFIAEoCUgCiAEBEhQKDHJlcXVlc3RfZGF0ZRgGIAEoAxIQCgNtYXgYByABKANIA4gBAUIJCgdfYW1vdW50QgYKBF9taW5CDQoLX3JlcXVlc3RfaWRCBgoEX21heCIvCgtBZGRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSDQoFdG90YWwYAiABKAMi0QEKD1RyYW5zZmVyUmVxdWVzdBIMCgRmcm9tGAEgASgJEgoKAnRvGAIgASgJEhMKBmFtb3VudBgDIAEoA0gAiAEBEhAKA21pbhgEIAEoA0gBiAEBEhcKCnJlcXVlc3RfaWQYBSABKAlIAogBARIUCgxyZXF1ZXN0X2RhdGUYBiABKAMSEgoKbXVzdF9leGlzdBgHIAEoCBIQCgNtYXgYCCABKANIA4gBAUIJCgdfYW1vdW50QgYKBF9taW5CDQoLX3JlcXVlc3RfaWRCBgoEX21heCIlChBUcmFuc2ZlclJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAyLRAQoLVHJhbnNhY3Rpb24SJQoKY29uZGl0aW9ucxgBIAMoCzIRLnNlYW1rdi5Db25kaXRpb24SJQoKb3BlcmF0aW9ucxgCIAMoCzIRLnNlYW1rdi5PcGVyYXRpb24SJAoJb3RoZXJ3aXNlGAMgAygLMhEuc2VhbWt2Lk9wZXJhdGlvbhIXCgpyZXF1ZXN0X2lkGAQgASgJSACIAQESFAoMcmVxdWVzdF9kYXRlGAUgASgDEhAKCGJhbGFuY2VkGAYgASgIQg0KC19yZXF1ZXN0X2lkIowBCglDb25kaXRpb24SCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBIaCgRzcGFuGAMgASgLMgwuc2VhbWt2LlNwYW4SHgoCaXMYBCABKAsyEi5zZWFta3YuQ29tcGFyaXNvbhIjCgtjb21taXRfdGltZRgFIAEoCzIOLnNlYW1rdi5QZXJpb2QiUAoGUGVyaW9kEhMKBmJlZm9yZRgBIAEoA0gAiAEBEhcKCm5vdF9iZWZvcmUYAiABKANIAYgBAUIJCgdfYmVmb3JlQg0KC19ub3RfYmVmb3JlIloKBFNwYW4SDQoFc3RhcnQYASABKAkSEwoLc3RhcnRfYnl0ZXMYAiABKAwSCwoDZW5kGAMgASgJEhEKCWVuZF9ieXRlcxgEIAEoDBIOCgZwcmVmaXgYBSABKAki6QUKCU9wZXJhdGlvbhIkCgNnZXQYASABKAsyFS5zZWFta3YuT3BlcmF0aW9uLkdldEgAEiQKA3B1dBgCIAEoCzIVLnNlYW1rdi5PcGVyYXRpb24uUHV0SAASKgoGZGVsZXRlGAMgASgLMhguc2VhbWt2Lk9wZXJhdGlvbi5EZWxldGVIABIkCgNhZGQYBCABKAsyFS5zZWFta3YuT3BlcmF0aW9uLkFkZEgAEhwKBHNjYW4YBSABKAsyDC5zZWFta3YuU3BhbkgAEiMKC2RlbGV0ZV9zcGFuGAYgASgLMgwuc2VhbWt2LlNwYW5IABolCgNHZXQSCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBqWAQoDUHV0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSEgoFdmFsdWUYAyABKAlIAIgBARIYCgt2YWx1ZV9ieXRlcxgEIAEoDEgBiAEBEicKBmZpZWxkcxgFIAMoCzIXLnNlYW1rdi5PcGVyYXRpb24uRmllbGRCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlcxpjCgVGaWVsZBIOCgR0ZXh0GAEgASgJSAASFQoLY29tbWl0X3RpbWUYAiABKAhIABIUCgpiYWxhbmNlX29mGAMgASgJSAASFQoLc2VxdWVuY2Vfb2YYBCABKAlIAEIGCgRraW5kGigKBkRlbGV0ZRILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMGqMBCgNBZGQSCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBITCgZhbW91bnQYAyABKANIAIgBARIQCgNtaW4YBCABKANIAYgBARIUCgxyZXR1cm5fdG90YWwYBSABKAgSEgoKbXVzdF9leGlzdBgGIAEoCBIQCgNtYXgYByABKANIAogBAUIJCgdfYW1vdW50QgYKBF9taW5CBgoEX21heEIGCgRraW5kIm0KBlJlc3VsdBIfCgRpdGVtGAEgASgLMgwuc2VhbWt2Lkl0ZW1IAIgBARISCgV0b3RhbBgCIAEoA0gBiAEBEhsKBWl0ZW1zGAMgAygLMgwuc2VhbWt2Lkl0ZW1CBwoFX2l0ZW1CCAoGX3RvdGFsImkKDkNvbW1pdFJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAxIRCglzdWNjZWVkZWQYAiABKAgSEAoIcmVwbGF5ZWQYAyABKAgSHwoHcmVzdWx0cxgEIAMoCzIOLnNlYW1rdi5SZXN1bHQiPwoSQmF0Y2hDb21taXRSZXF1ZXN0EikKDHRyYW5zYWN0aW9ucxgBIAMoCzITLnNlYW1rdi5UcmFuc2FjdGlvbiLCAQoTQmF0Y2hDb21taXRSZXNwb25zZRI1CghvdXRjb21lcxgBIAMoCzIjLnNlYW1rdi5CYXRjaENvbW1pdFJlc3BvbnNlLk91dGNvbWUadAoHT3V0Y29tZRIuCgljb21taXR0ZWQYASABKAsyFi5zZWFta3YuQ29tbWl0UmVzcG9uc2VIAIgBARIhCgVlcnJvchgCIAEoCzINLnNlYW1rdi5FcnJvckgBiAEBQgwKCl9jb21taXR0ZWRCCAoGX2Vycm9yInUKFFJlcXVlc3RTdGF0dXNSZXF1ZXN0EhIKCnJlcXVlc3RfaWQYASABKAkSFAoMcmVxdWVzdF9kYXRlGAIgASgDEgsKA2tleRgDIAEoCRIRCglrZXlfYnl0ZXMYBCABKAwSEwoLdHJhbnNhY3Rpb24YBSABKAgiqAEKFVJlcXVlc3RTdGF0dXNSZXNwb25zZRIyCgVzdGF0ZRgBIAEoDjIjLnNlYW1rdi5SZXF1ZXN0U3RhdHVzUmVzcG9uc2UuU3RhdGUSEQoJdGltZXN0YW1wGAIgASgDIkgKBVN0YXRlEgsKB1VOS05PV04QABIKCgZBQlNFTlQQARILCgdBUFBMSUVEEAISDAoIREVDTElORUQQAxILCgdQQVJUSUFMEAQiDAoKTm93UmVxdWVzdCIgCgtOb3dSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiswQKBUVycm9yEiQKBnJlYXNvbhgBIAEoDjIULnNlYW1rdi5FcnJvci5SZWFzb24SDwoHbWVzc2FnZRgCIAEoCRISCgVpbmRleBgDIAEoBUgAiAEBEhIKBXRvdGFsGAQgASgDSAGIAQESFgoJdGltZXN0YW1wGAUgASgDSAKIAQESFQoIcmVwbGF5ZWQYBiABKAhIA4gBASLsAgoGUmVhc29uEhMKD09VVENPTUVfVU5LTk9XThAAEhgKFFJFUVVFU1RfSURfRk9SR09UVEVOEAESDwoLVU5BVkFJTEFCTEUQAhIOCgpPVkVSTE9BREVEEAMSCwoHUkVGVVNFRBAEEg0KCUJFTE9XX01JThAFEg0KCUFCT1ZFX01BWBASEhQKEENPTkRJVElPTl9GQUlMRUQQBhIMCghPVkVSRkxPVxAHEhEKDU5PVF9BX0NPVU5URVIQCBIOCgpLRVlfQUJTRU5UEA8SEwoPUkVBRFNfVE9PX0xBUkdFEBASCwoHSU5WQUxJRBAJEhUKEVJFUVVFU1RfSURfUkVVU0VEEAoSFQoRUEVSTUlTU0lPTl9ERU5JRUQQCxIVChFUSU1FU1RBTVBfVE9PX09MRBAMEhcKE1RJTUVTVEFNUF9JTl9GVVRVUkUQDRIRCg1PVEhFUl9DTFVTVEVSEBESDQoJTk9UX0ZPVU5EEA5CCAoGX2luZGV4QggKBl90b3RhbEIMCgpfdGltZXN0YW1wQgsKCV9yZXBsYXllZCJbCgZTdGF0dXMSJgoHZGV0YWlscxgDIAMoCzIVLnNlYW1rdi5TdGF0dXMuRGV0YWlsGikKBkRldGFpbBIQCgh0eXBlX3VybBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIkCgxFbmNvZGVkQmF0Y2gSFAoMdHJhbnNhY3Rpb25zGAEgAygMYgZwcm90bzM");
 
 /**
  * @generated from message seamkv.Item
@@ -593,6 +593,11 @@ export type AddRequest = Message<"seamkv.AddRequest"> & {
    * @generated from field: int64 request_date = 6;
    */
   requestDate: bigint;
+
+  /**
+   * @generated from field: optional int64 max = 7;
+   */
+  max?: bigint;
 };
 
 /**
@@ -662,6 +667,11 @@ export type TransferRequest = Message<"seamkv.TransferRequest"> & {
    * @generated from field: bool must_exist = 7;
    */
   mustExist: boolean;
+
+  /**
+   * @generated from field: optional int64 max = 8;
+   */
+  max?: bigint;
 };
 
 /**
@@ -716,6 +726,11 @@ export type Transaction = Message<"seamkv.Transaction"> & {
    * @generated from field: int64 request_date = 5;
    */
   requestDate: bigint;
+
+  /**
+   * @generated from field: bool balanced = 6;
+   */
+  balanced: boolean;
 };
 
 /**
@@ -748,6 +763,11 @@ export type Condition = Message<"seamkv.Condition"> & {
    * @generated from field: seamkv.Comparison is = 4;
    */
   is?: Comparison;
+
+  /**
+   * @generated from field: seamkv.Period commit_time = 5;
+   */
+  commitTime?: Period;
 };
 
 /**
@@ -756,6 +776,28 @@ export type Condition = Message<"seamkv.Condition"> & {
  */
 export const ConditionSchema: GenMessage<Condition> = /*@__PURE__*/
   messageDesc(file_wire, 18);
+
+/**
+ * @generated from message seamkv.Period
+ */
+export type Period = Message<"seamkv.Period"> & {
+  /**
+   * @generated from field: optional int64 before = 1;
+   */
+  before?: bigint;
+
+  /**
+   * @generated from field: optional int64 not_before = 2;
+   */
+  notBefore?: bigint;
+};
+
+/**
+ * Describes the message seamkv.Period.
+ * Use `create(PeriodSchema)` to create a new message.
+ */
+export const PeriodSchema: GenMessage<Period> = /*@__PURE__*/
+  messageDesc(file_wire, 19);
 
 /**
  * @generated from message seamkv.Span
@@ -792,7 +834,7 @@ export type Span = Message<"seamkv.Span"> & {
  * Use `create(SpanSchema)` to create a new message.
  */
 export const SpanSchema: GenMessage<Span> = /*@__PURE__*/
-  messageDesc(file_wire, 19);
+  messageDesc(file_wire, 20);
 
 /**
  * @generated from message seamkv.Operation
@@ -845,7 +887,7 @@ export type Operation = Message<"seamkv.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_wire, 20);
+  messageDesc(file_wire, 21);
 
 /**
  * @generated from message seamkv.Operation.Get
@@ -867,7 +909,7 @@ export type Operation_Get = Message<"seamkv.Operation.Get"> & {
  * Use `create(Operation_GetSchema)` to create a new message.
  */
 export const Operation_GetSchema: GenMessage<Operation_Get> = /*@__PURE__*/
-  messageDesc(file_wire, 20, 0);
+  messageDesc(file_wire, 21, 0);
 
 /**
  * @generated from message seamkv.Operation.Put
@@ -904,7 +946,7 @@ export type Operation_Put = Message<"seamkv.Operation.Put"> & {
  * Use `create(Operation_PutSchema)` to create a new message.
  */
 export const Operation_PutSchema: GenMessage<Operation_Put> = /*@__PURE__*/
-  messageDesc(file_wire, 20, 1);
+  messageDesc(file_wire, 21, 1);
 
 /**
  * @generated from message seamkv.Operation.Field
@@ -945,7 +987,7 @@ export type Operation_Field = Message<"seamkv.Operation.Field"> & {
  * Use `create(Operation_FieldSchema)` to create a new message.
  */
 export const Operation_FieldSchema: GenMessage<Operation_Field> = /*@__PURE__*/
-  messageDesc(file_wire, 20, 2);
+  messageDesc(file_wire, 21, 2);
 
 /**
  * @generated from message seamkv.Operation.Delete
@@ -967,7 +1009,7 @@ export type Operation_Delete = Message<"seamkv.Operation.Delete"> & {
  * Use `create(Operation_DeleteSchema)` to create a new message.
  */
 export const Operation_DeleteSchema: GenMessage<Operation_Delete> = /*@__PURE__*/
-  messageDesc(file_wire, 20, 3);
+  messageDesc(file_wire, 21, 3);
 
 /**
  * @generated from message seamkv.Operation.Add
@@ -1002,6 +1044,11 @@ export type Operation_Add = Message<"seamkv.Operation.Add"> & {
    * @generated from field: bool must_exist = 6;
    */
   mustExist: boolean;
+
+  /**
+   * @generated from field: optional int64 max = 7;
+   */
+  max?: bigint;
 };
 
 /**
@@ -1009,7 +1056,7 @@ export type Operation_Add = Message<"seamkv.Operation.Add"> & {
  * Use `create(Operation_AddSchema)` to create a new message.
  */
 export const Operation_AddSchema: GenMessage<Operation_Add> = /*@__PURE__*/
-  messageDesc(file_wire, 20, 4);
+  messageDesc(file_wire, 21, 4);
 
 /**
  * @generated from message seamkv.Result
@@ -1036,7 +1083,7 @@ export type Result = Message<"seamkv.Result"> & {
  * Use `create(ResultSchema)` to create a new message.
  */
 export const ResultSchema: GenMessage<Result> = /*@__PURE__*/
-  messageDesc(file_wire, 21);
+  messageDesc(file_wire, 22);
 
 /**
  * @generated from message seamkv.CommitResponse
@@ -1068,7 +1115,7 @@ export type CommitResponse = Message<"seamkv.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 22);
+  messageDesc(file_wire, 23);
 
 /**
  * @generated from message seamkv.BatchCommitRequest
@@ -1085,7 +1132,7 @@ export type BatchCommitRequest = Message<"seamkv.BatchCommitRequest"> & {
  * Use `create(BatchCommitRequestSchema)` to create a new message.
  */
 export const BatchCommitRequestSchema: GenMessage<BatchCommitRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 23);
+  messageDesc(file_wire, 24);
 
 /**
  * @generated from message seamkv.BatchCommitResponse
@@ -1102,7 +1149,7 @@ export type BatchCommitResponse = Message<"seamkv.BatchCommitResponse"> & {
  * Use `create(BatchCommitResponseSchema)` to create a new message.
  */
 export const BatchCommitResponseSchema: GenMessage<BatchCommitResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 24);
+  messageDesc(file_wire, 25);
 
 /**
  * @generated from message seamkv.BatchCommitResponse.Outcome
@@ -1124,7 +1171,7 @@ export type BatchCommitResponse_Outcome = Message<"seamkv.BatchCommitResponse.Ou
  * Use `create(BatchCommitResponse_OutcomeSchema)` to create a new message.
  */
 export const BatchCommitResponse_OutcomeSchema: GenMessage<BatchCommitResponse_Outcome> = /*@__PURE__*/
-  messageDesc(file_wire, 24, 0);
+  messageDesc(file_wire, 25, 0);
 
 /**
  * @generated from message seamkv.RequestStatusRequest
@@ -1161,7 +1208,7 @@ export type RequestStatusRequest = Message<"seamkv.RequestStatusRequest"> & {
  * Use `create(RequestStatusRequestSchema)` to create a new message.
  */
 export const RequestStatusRequestSchema: GenMessage<RequestStatusRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 25);
+  messageDesc(file_wire, 26);
 
 /**
  * @generated from message seamkv.RequestStatusResponse
@@ -1183,7 +1230,7 @@ export type RequestStatusResponse = Message<"seamkv.RequestStatusResponse"> & {
  * Use `create(RequestStatusResponseSchema)` to create a new message.
  */
 export const RequestStatusResponseSchema: GenMessage<RequestStatusResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 26);
+  messageDesc(file_wire, 27);
 
 /**
  * @generated from enum seamkv.RequestStatusResponse.State
@@ -1219,7 +1266,7 @@ export enum RequestStatusResponse_State {
  * Describes the enum seamkv.RequestStatusResponse.State.
  */
 export const RequestStatusResponse_StateSchema: GenEnum<RequestStatusResponse_State> = /*@__PURE__*/
-  enumDesc(file_wire, 26, 0);
+  enumDesc(file_wire, 27, 0);
 
 /**
  * @generated from message seamkv.NowRequest
@@ -1232,7 +1279,7 @@ export type NowRequest = Message<"seamkv.NowRequest"> & {
  * Use `create(NowRequestSchema)` to create a new message.
  */
 export const NowRequestSchema: GenMessage<NowRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 27);
+  messageDesc(file_wire, 28);
 
 /**
  * @generated from message seamkv.NowResponse
@@ -1249,7 +1296,7 @@ export type NowResponse = Message<"seamkv.NowResponse"> & {
  * Use `create(NowResponseSchema)` to create a new message.
  */
 export const NowResponseSchema: GenMessage<NowResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 28);
+  messageDesc(file_wire, 29);
 
 /**
  * @generated from message seamkv.Error
@@ -1291,7 +1338,7 @@ export type Error = Message<"seamkv.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_wire, 29);
+  messageDesc(file_wire, 30);
 
 /**
  * @generated from enum seamkv.Error.Reason
@@ -1326,6 +1373,11 @@ export enum Error_Reason {
    * @generated from enum value: BELOW_MIN = 5;
    */
   BELOW_MIN = 5,
+
+  /**
+   * @generated from enum value: ABOVE_MAX = 18;
+   */
+  ABOVE_MAX = 18,
 
   /**
    * @generated from enum value: CONDITION_FAILED = 6;
@@ -1392,7 +1444,7 @@ export enum Error_Reason {
  * Describes the enum seamkv.Error.Reason.
  */
 export const Error_ReasonSchema: GenEnum<Error_Reason> = /*@__PURE__*/
-  enumDesc(file_wire, 29, 0);
+  enumDesc(file_wire, 30, 0);
 
 /**
  * @generated from message seamkv.Status
@@ -1409,7 +1461,7 @@ export type Status = Message<"seamkv.Status"> & {
  * Use `create(StatusSchema)` to create a new message.
  */
 export const StatusSchema: GenMessage<Status> = /*@__PURE__*/
-  messageDesc(file_wire, 30);
+  messageDesc(file_wire, 31);
 
 /**
  * @generated from message seamkv.Status.Detail
@@ -1431,7 +1483,7 @@ export type Status_Detail = Message<"seamkv.Status.Detail"> & {
  * Use `create(Status_DetailSchema)` to create a new message.
  */
 export const Status_DetailSchema: GenMessage<Status_Detail> = /*@__PURE__*/
-  messageDesc(file_wire, 30, 0);
+  messageDesc(file_wire, 31, 0);
 
 /**
  * @generated from message seamkv.EncodedBatch
@@ -1448,5 +1500,5 @@ export type EncodedBatch = Message<"seamkv.EncodedBatch"> & {
  * Use `create(EncodedBatchSchema)` to create a new message.
  */
 export const EncodedBatchSchema: GenMessage<EncodedBatch> = /*@__PURE__*/
-  messageDesc(file_wire, 31);
+  messageDesc(file_wire, 32);
 

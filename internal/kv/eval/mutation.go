@@ -9,11 +9,12 @@ import (
 // outcome is what a chain of mutations makes of a key's present version.
 type outcome struct {
 	// change is NONE, PUT, DELETE, or ADD for a put of the total.
-	change     seampb.Mutation_Kind
-	value      []byte
-	skipped    uint32
-	counter    cell.Counter
-	belowFloor bool
+	change  seampb.Mutation_Kind
+	value   []byte
+	skipped uint32
+	counter cell.Counter
+	// bound is BELOW_FLOOR or ABOVE_CEILING if an add would have passed one.
+	bound seampb.Decline_Reason
 	// ran is set if some mutation's conditions held.
 	ran bool
 	err *seampb.Error
@@ -47,11 +48,11 @@ func decide(m *seampb.Mutation, v mvcc.Version) (o outcome) {
 
 func (o *outcome) add(m *seampb.Mutation, present *cell.Cell) {
 	counter := present.Counter()
-	switch reason := counter.Add(m.Delta, m.Floor); reason {
+	switch reason := counter.Add(m.Delta, m.Floor, m.Ceiling); reason {
 	case seampb.Decline_UNSPECIFIED:
 		o.change, o.counter = seampb.Mutation_ADD, counter
-	case seampb.Decline_BELOW_FLOOR:
-		o.counter, o.belowFloor = counter, true
+	case seampb.Decline_BELOW_FLOOR, seampb.Decline_ABOVE_CEILING:
+		o.counter, o.bound = counter, reason
 	case seampb.Decline_NOT_A_COUNTER:
 		o.err = seampb.Declined(reason, present.Value, 0, 0)
 	default:
@@ -79,5 +80,6 @@ func (o *outcome) report(a *attempt, previous mvcc.Version, ts int64, out *seamp
 		previous.Value = nil
 	}
 	out.Item = previous.ItemIn(a.proposed.Item)
-	out.Skipped, out.Total, out.BelowFloor = o.skipped, o.counter.Total, o.belowFloor
+	out.Skipped, out.Total = o.skipped, o.counter.Total
+	out.BelowFloor, out.AboveCeiling = o.bound == seampb.Decline_BELOW_FLOOR, o.bound == seampb.Decline_ABOVE_CEILING
 }

@@ -89,6 +89,9 @@ func fingerprintOf(w *seampb.Write) uint64 {
 		h.flag(m.Floor != nil)
 		h.bytes(m.Value)
 		h.bytes(m.End)
+		if m.Ceiling != nil { // only then, so that older records still match
+			h.numbers(*m.Ceiling)
+		}
 		for _, c := range m.Conditions {
 			h.numbers(int64(c.Target), int64(c.Relation), c.Number)
 			h.bytes(c.Value)

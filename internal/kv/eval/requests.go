@@ -213,7 +213,7 @@ func (a *attempt) statusOfWrite(record []byte) (*seampb.RequestStatus, error) {
 		return nil, err
 	case len(answer.Resume) > 0:
 		return &seampb.RequestStatus{State: seampb.RequestStatus_PARTIAL, Timestamp: answer.Timestamp, Resume: answer.Resume}, nil
-	case answer.Error != nil, answer.BelowFloor:
+	case answer.Error != nil, answer.BelowFloor, answer.AboveCeiling:
 		return decided(false, answer.Timestamp), nil
 	case answer.Skipped == 0, answer.RanOtherwise, answer.Total != 0:
 		return decided(true, answer.Timestamp), nil

@@ -23,7 +23,7 @@ func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apip
 	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
 	}
-	got, err := s.c.Commit(ctx, client.NewTxn().Transfer(from, to, amount, floorOf(r.Min), onlyIf(r.MustExist, client.MustExist())), id)
+	got, err := s.c.Commit(ctx, client.NewTxn().Transfer(from, to, amount, floorOf(r.Min), ceilingOf(r.Max), onlyIf(r.MustExist, client.MustExist())), id)
 	if leg, ok := errors.AsType[*client.LegError](err); ok {
 		return nil, failureAt(leg.Key, leg.Total, got.Timestamp, leg.Err)
 	} else if err != nil {
@@ -96,8 +96,15 @@ func parseTransaction(ctx context.Context, r *apipb.Transaction) *transaction {
 	if len(r.Conditions) == 0 && (len(r.Operations) == 0 || len(r.Otherwise) > 0) {
 		t.refuse(`a transaction with no conditions needs "operations", and has no "otherwise"`)
 	}
+	if r.Balanced {
+		t.txn.Balanced()
+	}
 	for _, c := range r.Conditions {
-		if c.Span == nil {
+		if c.CommitTime != nil {
+			if t.txn.IfCommitTime(timesOf(c.CommitTime)...); c.Key != "" || len(c.KeyBytes) > 0 || c.Span != nil || c.Is != nil {
+				t.refuse(`a condition with "commit_time" has nothing else`)
+			}
+		} else if c.Span == nil {
 			t.txn.If(t.key("key", c.Key, c.KeyBytes), t.comparison(c.Is))
 		} else if span := t.span(c.Span); c.Key == "" && len(c.KeyBytes) == 0 {
 			t.txn.IfSpan(span.Start, span.End, t.comparison(c.Is))
@@ -107,6 +114,9 @@ func parseTransaction(ctx context.Context, r *apipb.Transaction) *transaction {
 	}
 	for _, op := range r.Operations {
 		t.add(op)
+	}
+	if len(r.Operations)+len(r.Otherwise) == 0 && !slices.ContainsFunc(r.Conditions, func(c *apipb.Condition) bool { return c.CommitTime == nil }) {
+		t.refuse("the transaction names no key")
 	}
 	t.txn.Else()
 	for _, op := range r.Otherwise {
@@ -138,7 +148,7 @@ func (t *transaction) add(operation *apipb.Operation) {
 		t.txn.DeleteSpan(span.Start, span.End)
 	case *apipb.Operation_Add_:
 		add := op.Add
-		t.txn.Add(t.key("key", add.Key, add.KeyBytes), t.amount(add.Amount), floorOf(add.Min),
+		t.txn.Add(t.key("key", add.Key, add.KeyBytes), t.amount(add.Amount), floorOf(add.Min), ceilingOf(add.Max),
 			onlyIf(add.ReturnTotal, client.WithTotal()), onlyIf(add.MustExist, client.MustExist()))
 	default:
 		t.refuse("an operation needs one of get, put, delete, add, scan and delete_span")

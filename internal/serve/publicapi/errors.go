@@ -28,6 +28,7 @@ var codesOf = map[apipb.Error_Reason]struct {
 	apipb.Error_OVERLOADED:           {codes.ResourceExhausted, http.StatusTooManyRequests},
 	apipb.Error_REFUSED:              {codes.Unavailable, http.StatusServiceUnavailable},
 	apipb.Error_BELOW_MIN:            {codes.FailedPrecondition, http.StatusUnprocessableEntity},
+	apipb.Error_ABOVE_MAX:            {codes.FailedPrecondition, http.StatusUnprocessableEntity},
 	apipb.Error_CONDITION_FAILED:     {codes.FailedPrecondition, http.StatusUnprocessableEntity},
 	apipb.Error_OVERFLOW:             {codes.FailedPrecondition, http.StatusUnprocessableEntity},
 	apipb.Error_NOT_A_COUNTER:        {codes.FailedPrecondition, http.StatusUnprocessableEntity},
@@ -50,6 +51,7 @@ var reasons = []struct {
 	{client.ErrForgotten, apipb.Error_REQUEST_ID_FORGOTTEN},
 	{client.ErrUnknownOutcome, apipb.Error_OUTCOME_UNKNOWN},
 	{client.ErrBelowFloor, apipb.Error_BELOW_MIN},
+	{client.ErrAboveCeiling, apipb.Error_ABOVE_MAX},
 	{client.ErrAbsent, apipb.Error_KEY_ABSENT},
 	{client.ErrConditionFailed, apipb.Error_CONDITION_FAILED},
 	{client.ErrOverflow, apipb.Error_OVERFLOW},
@@ -101,12 +103,21 @@ func failureOf(err error) failure {
 
 // failureAt is failureOf for what happened at a key, whose counter was total at a timestamp.
 func failureAt(key []byte, total, timestamp int64, err error) failure {
-	if errors.Is(err, client.ErrReadsTooLarge) {
+	var f failure
+	switch {
+	case errors.Is(err, client.ErrReadsTooLarge):
 		return fail(apipb.Error_READS_TOO_LARGE, "%v", err)
-	} else if !errors.Is(err, client.ErrBelowFloor) {
+	case len(key) == 0:
+		f = fail(apipb.Error_CONDITION_FAILED, "the commit time would have been %d, which the condition does not allow", timestamp)
+		f.detail.Timestamp = &timestamp
+		return f
+	case errors.Is(err, client.ErrBelowFloor):
+		f = fail(apipb.Error_BELOW_MIN, "key %q holds %d, and would be left below the minimum", key, total)
+	case errors.Is(err, client.ErrAboveCeiling):
+		f = fail(apipb.Error_ABOVE_MAX, "key %q holds %d, and would be left above the maximum", key, total)
+	default:
 		return failureOf(fmt.Errorf("key %q: %w", key, err))
 	}
-	f := fail(apipb.Error_BELOW_MIN, "key %q holds %d, and would be left below the minimum", key, total)
 	f.detail.Total, f.detail.Timestamp = &total, &timestamp
 	return f
 }

@@ -197,6 +197,23 @@ func floorOf(least *int64) (option client.WriteOption) {
 	return option
 }
 
+func ceilingOf(most *int64) (option client.WriteOption) {
+	if most != nil {
+		option = client.Ceiling(*most)
+	}
+	return option
+}
+
+func timesOf(period *apipb.Period) (conditions []*seampb.Condition) {
+	if period.Before != nil {
+		conditions = append(conditions, client.Before(*period.Before))
+	}
+	if period.NotBefore != nil {
+		conditions = append(conditions, client.NotBefore(*period.NotBefore))
+	}
+	return conditions
+}
+
 // onlyIf returns a value, or the zero one. A zero option says nothing.
 func onlyIf[T any](wanted bool, value T) (none T) {
 	if wanted {

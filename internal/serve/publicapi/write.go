@@ -53,7 +53,7 @@ func (s *service) Add(ctx context.Context, r *apipb.AddRequest) (*apipb.AddRespo
 	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
 	}
-	got, err := s.c.Add(ctx, key, amount, floorOf(r.Min), id)
+	got, err := s.c.Add(ctx, key, amount, floorOf(r.Min), ceilingOf(r.Max), id)
 	if err != nil {
 		return nil, failureAt(key, got.Total, got.Timestamp, err)
 	}

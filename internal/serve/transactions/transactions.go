@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/txn/coordinator"
 	"github.com/seamkv/seam/internal/txn/plan"
@@ -34,6 +35,8 @@ type Config struct {
 	// Addresses lists the stores, and AddressOf gives that of one, or "".
 	Addresses func() []*seampb.Address
 	AddressOf func(store uint64) string
+	// Version is the cluster's, or 0 if the node does not know it yet.
+	Version func() version.Version
 }
 
 // Service is safe for concurrent use. One goroutine runs the coordinator. Its callers' goroutines plan
@@ -95,12 +98,28 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 		respond(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: why}})
 		return
 	}
+	if req.Txn.Txn.NeedsVersionFour() {
+		if e := s.awaitsUpgrade(); e != nil {
+			respond(&seampb.Response{Error: e})
+			return
+		}
+	}
 	k.Caller, k.Share, k.Admin, k.Arrived = k, share, req.Admin, time.Since(s.epoch)
 	k.Deadline = k.Arrived + min(time.Duration(req.Txn.Timeout), longestTurn)
 	k.SurveyDeadline = k.Arrived + min(time.Duration(req.Txn.SurveyTimeout), longestTurn)
 	if !s.post(k, nil) {
 		respond(&seampb.Response{Error: errStopped})
 	}
+}
+
+func (s *Service) awaitsUpgrade() *seampb.Error {
+	switch v := s.cfg.Version(); {
+	case v == 0:
+		return &seampb.Error{Message: "the node does not know its cluster's version yet", Unfit: true}
+	case v < version.Four:
+		return &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.WhyNotUpgraded}
+	}
+	return nil
 }
 
 // Prove is that of the coordinator. It keeps the status, and does not block.

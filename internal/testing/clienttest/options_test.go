@@ -38,21 +38,21 @@ func TestEveryWriteRefusesTheOptionsThatItDoesNotHonor(t *testing.T) {
 	c, key := books(t)
 	ctx, k, end := t.Context(), key("k"), key("l")
 	options := map[string]client.WriteOption{
-		"Floor": client.Floor(0), "WithPrevious": client.WithPrevious(), "WithTotal": client.WithTotal(), "MustExist": client.MustExist(),
+		"Floor": client.Floor(0), "Ceiling": client.Ceiling(1 << 40), "WithPrevious": client.WithPrevious(), "WithTotal": client.WithTotal(), "MustExist": client.MustExist(),
 		"If": client.If(client.VersionIs(0)), "EachPiece": client.EachPiece(func(client.Piece) error { return nil }),
 	}
 	type option = client.WriteOption
 	commit := func(txn *client.Txn) error { return errOf(c.Commit(ctx, txn)) }
 	for call, do := range map[string]func(option) error{
-		"Put: WithPrevious WithTotal If":                          func(o option) error { return errOf(c.Put(ctx, k, []byte("1"), o)) },
-		"Delete: WithPrevious WithTotal If":                       func(o option) error { return errOf(c.Delete(ctx, k, o)) },
-		"Add: WithPrevious WithTotal If Floor MustExist":          func(o option) error { return errOf(c.Add(ctx, k, 1, o)) },
-		"Mutate: WithPrevious WithTotal":                          func(o option) error { return errOf(c.Mutate(ctx, k, nil, o)) },
-		"DeleteSpan: EachPiece":                                   func(o option) error { return errOf(c.DeleteSpan(ctx, k, end, o)) },
-		"Commit:":                                                 func(o option) error { return errOf(c.Commit(ctx, client.NewTxn().Get(k), o)) },
-		"Txn.Put: WithPrevious WithTotal If":                      func(o option) error { return commit(client.NewTxn().Put(k, []byte("1"), o)) },
-		"Txn.Transfer: WithPrevious WithTotal If Floor MustExist": func(o option) error { return commit(client.NewTxn().Transfer(k, end, 1, o)) },
-		"Txn.DeleteSpan: WithPrevious WithTotal If":               func(o option) error { return commit(client.NewTxn().DeleteSpan(k, end, o)) },
+		"Put: WithPrevious WithTotal If":                                  func(o option) error { return errOf(c.Put(ctx, k, []byte("1"), o)) },
+		"Delete: WithPrevious WithTotal If":                               func(o option) error { return errOf(c.Delete(ctx, k, o)) },
+		"Add: WithPrevious WithTotal If Ceiling Floor MustExist":          func(o option) error { return errOf(c.Add(ctx, k, 1, o)) },
+		"Mutate: WithPrevious WithTotal":                                  func(o option) error { return errOf(c.Mutate(ctx, k, nil, o)) },
+		"DeleteSpan: EachPiece":                                           func(o option) error { return errOf(c.DeleteSpan(ctx, k, end, o)) },
+		"Commit:":                                                         func(o option) error { return errOf(c.Commit(ctx, client.NewTxn().Get(k), o)) },
+		"Txn.Put: WithPrevious WithTotal If":                              func(o option) error { return commit(client.NewTxn().Put(k, []byte("1"), o)) },
+		"Txn.Transfer: WithPrevious WithTotal If Ceiling Floor MustExist": func(o option) error { return commit(client.NewTxn().Transfer(k, end, 1, o)) },
+		"Txn.DeleteSpan: WithPrevious WithTotal If":                       func(o option) error { return commit(client.NewTxn().DeleteSpan(k, end, o)) },
 	} {
 		for name, o := range options {
 			if err := do(o); errors.Is(err, client.ErrInvalid) == slices.Contains(strings.Fields(call), name) {

@@ -52,7 +52,16 @@ func (c *Cell) Meets(condition *seampb.Condition) bool {
 	case seampb.Condition_MODIFIED:
 		order = cmp.Compare(c.Modified, condition.Number)
 	}
-	switch condition.Relation {
+	return relates(order, condition.Relation)
+}
+
+// TimeMeets reports whether a condition on the commit time is true of a timestamp.
+func TimeMeets(timestamp int64, condition *seampb.Condition) bool {
+	return relates(cmp.Compare(timestamp, condition.Number), condition.Relation)
+}
+
+func relates(order int, relation seampb.Condition_Relation) bool {
+	switch relation {
 	case seampb.Condition_NOT_EQUAL:
 		return order != 0
 	case seampb.Condition_LESS:
@@ -82,8 +91,8 @@ func (c *Cell) Counter() Counter {
 	return Counter{Total: total}
 }
 
-// Add changes the total, or says why it cannot and leaves it. The floor may be nil.
-func (c *Counter) Add(delta int64, floor *int64) seampb.Decline_Reason {
+// Add changes the total, or says why it cannot and leaves it. The floor and the ceiling may be nil.
+func (c *Counter) Add(delta int64, floor, ceiling *int64) seampb.Decline_Reason {
 	total := c.Total + delta
 	overflows := (total < c.Total) != (delta < 0)
 	switch {
@@ -91,6 +100,8 @@ func (c *Counter) Add(delta int64, floor *int64) seampb.Decline_Reason {
 		return seampb.Decline_NOT_A_COUNTER
 	case floor != nil && (overflows && delta < 0 || !overflows && total < *floor):
 		return seampb.Decline_BELOW_FLOOR
+	case ceiling != nil && (overflows && delta > 0 || !overflows && total > *ceiling):
+		return seampb.Decline_ABOVE_CEILING
 	case overflows:
 		return seampb.Decline_OVERFLOW
 	}

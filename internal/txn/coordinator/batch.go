@@ -146,7 +146,9 @@ func (s *session) run(b *batch, t *Transaction) bool {
 		s.news = true
 		return false
 	}
-	t.see()
+	if t.see(); t.plan.Timed() { // it shares no timestamp, so that does not depend on what it decides
+		t.run.Outcome.Timestamp = t.timestamp(false, s.clock)
+	}
 	goesAhead := t.run.Decide()
 	if t.hasSpans && t.ownBytes() > mostBatchBytes {
 		if t.party.shared { // the others have cut its spans finer
@@ -241,7 +243,9 @@ func (t *Transaction) see() {
 
 // shares reports whether a leg of a transaction that goes ahead may have the timestamp of another's add. It must learn
 // nothing of the key, since reads just before that timestamp would not show what it found.
-func (t *Transaction) shares(leg int) bool { return !t.hasSpans && t.run.OnlyAdds(leg) }
+func (t *Transaction) shares(leg int) bool {
+	return !t.hasSpans && !t.plan.Timed() && t.run.OnlyAdds(leg)
+}
 
 // timestamp is later than every grant, and than every use of its keys that it does not share (R26).
 func (t *Transaction) timestamp(goesAhead bool, now int64) (ts int64) {

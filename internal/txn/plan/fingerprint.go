@@ -38,8 +38,11 @@ func digestOf(t *seampb.Txn) uint64 {
 	for _, steps := range [...][]*seampb.Step{t.Then, t.Otherwise} {
 		for _, s := range steps {
 			// What later versions added to a step counts only if it is used, so older records still match.
-			options := flag(s.WantValue) | flag(s.MustExist)<<1 | int64(len(s.Placeholders))<<2
+			options := flag(s.WantValue) | flag(s.MustExist)<<1 | int64(len(s.Placeholders))<<2 | flag(s.Ceiling != nil)<<32
 			b = appendNumbers(appendExtent(b, s.Key, s.End), int64(s.Kind), s.Delta, flag(s.Floor != nil), s.GetFloor(), options, hashOf(s.Value))
+			if s.Ceiling != nil {
+				b = appendNumbers(b, *s.Ceiling)
+			}
 			for _, h := range s.Placeholders {
 				b = appendNumbers(b, int64(h.GetKind()), int64(h.GetOffset()), hashOf(h.GetKey()))
 			}

@@ -47,8 +47,8 @@ type Plan struct {
 
 	// steps are numbered depth first, and so are blocks, which are the Txn and those nested in it.
 	steps []step
-	// empty has the checks of spans that can have no keys.
-	empty                        []check
+	// empty has the checks of spans that can have no keys, and times those of the commit time.
+	empty, times                 []check
 	blocks, checks, placeholders uint32
 
 	fewLegs  [usualLegs]Leg
@@ -170,6 +170,8 @@ func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 	switch {
 	case t == nil:
 		return invalid("the transaction is missing")
+	case t.HasUnknownFields():
+		return invalid("the transaction has fields that this version of Seam does not know")
 	case depth > seampb.MaxChain:
 		return invalid("transactions are nested more than %d deep", seampb.MaxChain)
 	case p.checks > seampb.MaxConditions:
@@ -178,8 +180,13 @@ func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 		return invalid("a nested transaction has no request ID")
 	}
 	for i, c := range t.Checks {
-		if !c.GetCondition().Known() {
-			return invalid("a check has no condition, or an unknown target or relation")
+		if c.IsOfTime() {
+			if err := p.addTime(c, check{block, uint32(i), c.Condition}); err != nil {
+				return err
+			}
+			continue
+		} else if !c.GetCondition().Known() {
+			return invalid("a check has no condition, or its target or relation is unknown")
 		}
 		leg, err := p.name(c.Key, c.End)
 		if err != nil {
@@ -199,6 +206,19 @@ func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 	}
 	return p.addSteps(t.Otherwise, append(slices.Clip(guard), -int32(block)), depth)
 }
+
+func (p *Plan) addTime(of *seampb.Check, c check) error {
+	switch {
+	case len(of.Key) > 0 || of.End != nil || c.Relation != seampb.Condition_LESS && c.Relation != seampb.Condition_GREATER:
+		return invalid("a condition on the commit time names no key, and asks for an earlier or a later time")
+	case c.Relation == seampb.Condition_LESS || c.Number > 0: // any other always holds
+		p.times = append(p.times, c)
+	}
+	return nil
+}
+
+// Timed reports whether what the transaction does depends on its timestamp. That must then be fixed before [Run.Decide].
+func (p *Plan) Timed() bool { return len(p.times) > 0 }
 
 func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 	for _, s := range steps {
@@ -241,8 +261,8 @@ func checkStep(s *seampb.Step) error {
 		return invalid("a step is missing, or of an unknown kind")
 	case s.End != nil && s.Kind != seampb.Step_READ && s.Kind != seampb.Step_DELETE:
 		return invalid("only a read or a delete can be of a span")
-	case s.Floor != nil && s.Kind != seampb.Step_ADD:
-		return invalid("only an add takes a floor")
+	case (s.Floor != nil || s.Ceiling != nil) && s.Kind != seampb.Step_ADD:
+		return invalid("only an add takes a floor or a ceiling")
 	case s.Delta != 0 && s.Kind != seampb.Step_ADD, len(s.Value) > 0 && s.Kind != seampb.Step_PUT:
 		return invalid("only an add takes a delta, and only a put a value")
 	case s.MustExist && s.Kind != seampb.Step_ADD:

@@ -140,10 +140,15 @@ func (r *Run) try(checks []check, c *cell.Cell) {
 	}
 }
 
-// Decide follows once every leg has been seen. It reports whether the transaction goes ahead, or is declined.
+// Decide follows once every leg has been seen, and the outcome of a plan that is timed has its timestamp. It reports whether the transaction goes ahead, or is declined.
 func (r *Run) Decide() bool {
 	p, o := r.plan, &r.Outcome
 	r.try(p.empty, new(cell.Cell))
+	for _, k := range p.times {
+		if !cell.TimeMeets(o.Timestamp, k.Condition) {
+			o.Fail(&seampb.CheckID{Block: k.block, Index: k.index})
+		}
+	}
 	for i := range p.Legs {
 		if l := &p.Legs[i]; l.IsSpan() && !r.legs[i].live { // it counts as one absent key
 			r.try(l.checks, new(cell.Cell))
@@ -181,7 +186,7 @@ func (r *Run) take(s step) (_ seampb.Decline_Reason, counter int64) {
 	} else if s.Kind != seampb.Step_ADD {
 		return seampb.Decline_UNSPECIFIED, 0
 	}
-	reason := l.counter.Add(s.Delta, s.Floor)
+	reason := l.counter.Add(s.Delta, s.Floor, s.Ceiling)
 	return reason, l.counter.Total
 }
 

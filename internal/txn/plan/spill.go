@@ -48,7 +48,7 @@ func Spill(w *seampb.Write) *seampb.Txn {
 func blockOf(w *seampb.Write, m *seampb.Mutation) *seampb.Txn {
 	step := &seampb.Step{Kind: stepKinds[m.Kind], Key: w.Key, Value: m.Value, Delta: m.Delta, WantValue: w.WantPrevious}
 	if m.Kind == seampb.Mutation_ADD {
-		step.Floor, step.WantValue = m.Floor, true
+		step.Floor, step.Ceiling, step.WantValue = m.Floor, m.Ceiling, true
 	}
 	t := &seampb.Txn{Then: []*seampb.Step{step}}
 	for _, c := range m.Conditions {
@@ -91,8 +91,9 @@ func SpillResponse(w *seampb.Write, result *seampb.TxnResult) *seampb.Response {
 			}
 			resp.RanOtherwise = b.Succeeded && resp.Skipped > 0
 		}
-	} else if resp.RanOtherwise = d.Depth > 0; d.Reason == seampb.Decline_BELOW_FLOOR {
-		resp.Item, resp.Total, resp.Skipped, resp.BelowFloor = d.Before, d.Counter, d.Depth, true
+	} else if resp.RanOtherwise = d.Depth > 0; d.Reason == seampb.Decline_BELOW_FLOOR || d.Reason == seampb.Decline_ABOVE_CEILING {
+		resp.Item, resp.Total, resp.Skipped = d.Before, d.Counter, d.Depth
+		resp.BelowFloor, resp.AboveCeiling = d.Reason == seampb.Decline_BELOW_FLOOR, d.Reason == seampb.Decline_ABOVE_CEILING
 	} else {
 		m := w.Mutation
 		for range d.Depth {

@@ -1,0 +1,46 @@
+package seampb
+
+import "slices"
+
+// A node must never pass over a guard that it does not know. Those of release 0.3 refuse an unknown target of a condition,
+// or kind of placeholder, but ignore an unknown field of a transaction. Later ones refuse that too.
+
+// WhyNotUpgraded refuses a request that needs cluster version 4.
+const WhyNotUpgraded = "a condition on the commit time, a maximum or a computed key needs release 0.4 on every node, and then \"seam upgrade\""
+
+// HasCeiling reports whether some mutation of the write has one, and so needs cluster version 4.
+func (w *Write) HasCeiling() bool {
+	for m := w.GetMutation(); m != nil; m = m.Otherwise {
+		if m.Ceiling != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// NeedsVersionFour reports whether the transaction has anything that release 0.3 does not know.
+func (t *Txn) NeedsVersionFour() bool {
+	needs := func(s *Step) bool { return s != nil && (s.Ceiling != nil || s.Nested.NeedsVersionFour()) }
+	return t != nil && (slices.ContainsFunc(t.Checks, (*Check).IsOfTime) || slices.ContainsFunc(t.Then, needs) || slices.ContainsFunc(t.Otherwise, needs))
+}
+
+// AnyTime is a check that always holds, and that a node of release 0.3 refuses. It must not be changed.
+var AnyTime = &Check{Condition: &Condition{Target: Condition_COMMIT_TIME, Relation: Condition_GREATER}}
+
+// HasUnknownFields reports whether the transaction, or one of its own checks or steps, was decoded with fields that this build does not know.
+func (t *Txn) HasUnknownFields() bool {
+	unknown := len(t.unknownFields)
+	for _, c := range t.Checks {
+		if c.GetCondition() != nil {
+			unknown += len(c.unknownFields) + len(c.Condition.unknownFields)
+		}
+	}
+	for _, steps := range [...][]*Step{t.Then, t.Otherwise} {
+		for _, s := range steps {
+			if s != nil {
+				unknown += len(s.unknownFields)
+			}
+		}
+	}
+	return unknown > 0
+}
