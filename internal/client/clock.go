@@ -19,20 +19,40 @@ type clock struct {
 	// floor is the latest timestamp that the client has been given, or that Now has returned.
 	floor atomic.Int64
 	first sync.Once
+	// slept is how far the wall clock had gained on mono when a reading was last asked for. waking guards that asking.
+	slept  atomic.Int64
+	waking sync.Mutex
 }
 
 // Now estimates the cluster's clock, as a timestamp. It never falls, and is never below a timestamp
 // that this client has been given. So a read [At] it shows every write that this client has seen acknowledged.
 //
 // If no node has answered yet, the first call asks for the time, as [Client.Connect] does. If that fails,
-// Now is this machine's clock until one answers, and promises nothing.
+// Now is this machine's clock until one answers, and promises nothing. It asks again after this machine has been suspended.
 func (c *Client) Now() int64 {
+	c.catchUpOnSleep()
 	if !c.knowsTime() {
 		if c.clock.first.Do(func() { _ = c.Connect(c.lifetime) }); !c.knowsTime() {
 			return time.Now().UnixNano()
 		}
 	}
 	return seampb.Round(c.clock.reach(seampb.Round(c.estimate())))
+}
+
+// catchUpOnSleep takes a new reading if mono may have stood still. A request ID whose date is too early can be refused for good (R32).
+func (c *Client) catchUpOnSleep() {
+	const noticed = int64(time.Second)
+	now := time.Now()
+	slept := int64(now.Round(0).Sub(c.epoch) - now.Sub(c.epoch))
+	if gain := slept - c.clock.slept.Load(); c.config.Local != nil || max(gain, -gain) < noticed {
+		return
+	}
+	c.clock.waking.Lock()
+	defer c.clock.waking.Unlock()
+	if slept-c.clock.slept.Load() >= noticed {
+		_ = c.Connect(c.lifetime) // or else the next answer sets the clock
+	}
+	c.clock.slept.Store(slept)
 }
 
 func (c *Client) knowsTime() bool { return c.config.Local != nil || c.clock.offset.Load() != 0 }

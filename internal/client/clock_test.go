@@ -58,6 +58,20 @@ func TestBirthsFollowAClockThatIsSetBackAndNowDoesNot(t *testing.T) {
 	})
 }
 
+func TestNowAsksAgainAfterTheMachineWasSuspended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const asleep = int64(14 * time.Second)
+		f := newFake(t, 1)
+		c := f.warm(Config{})
+		before := c.Now()
+		f.locked(func() { f.clock += asleep })
+		c.clock.slept.Add(-asleep) // no test can make the wall clock gain on the other
+		if passed := c.Now() - before; passed < asleep {
+			t.Fatalf("Now moved by %v during a sleep of %v", time.Duration(passed), time.Duration(asleep))
+		}
+	})
+}
+
 func TestTheFirstNowIsTheClusters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if now := newFake(t, 1).client(Config{}).Now(); now < fakeEpoch || now > fakeEpoch+int64(time.Hour) {
