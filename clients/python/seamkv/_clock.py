@@ -8,18 +8,20 @@ from . import _wire_pb2 as wire
 from ._nodes import Failure, Nodes
 
 READING_LASTS = 30.0
+# The monotonic clock stands still while the machine is suspended, so the wall clock gains on it.
+SLEEP_NOTICED = 1.0
 
 
 class Clock:
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
-        self._offset, self._read_at = 0, -math.inf
+        self._offset, self._read_at, self._lead = 0, -math.inf, 0.0
         self._asking: asyncio.Task[int | Failure] | None = None
 
     def estimate(self) -> int | None:
         """Returns a time that is not ahead of the cluster's, if the last reading is fresh."""
-        # The wall clock judges its age, since the other stands still while the machine is suspended.
-        return self._offset + time.monotonic_ns() if abs(time.time() - self._read_at) <= READING_LASTS else None
+        age, slept = time.monotonic() - self._read_at, time.time() - time.monotonic() - self._lead
+        return self._offset + time.monotonic_ns() if age <= READING_LASTS and slept < SLEEP_NOTICED else None
 
     async def read(self, limit: float) -> int | Failure:
         """Makes one attempt at a reading, which all who need one share."""
@@ -32,5 +34,6 @@ class Clock:
         if isinstance(answer, Failure):
             return answer
         timestamp = wire.NowResponse.FromString(answer).timestamp
-        self._offset, self._read_at = timestamp - time.monotonic_ns(), time.time()
+        self._offset, self._read_at = timestamp - time.monotonic_ns(), time.monotonic()
+        self._lead = time.time() - self._read_at
         return timestamp

@@ -5,6 +5,8 @@ import { Failure, type Nodes } from "./nodes";
 import * as wire from "./wire_pb";
 
 const READING_LASTS_MS = 30_000;
+// The monotonic clock stands still while the machine is suspended, so the wall clock gains on it.
+const SLEEP_NOTICED_MS = 1000;
 
 export class Clock {
   #reading: { timestamp: bigint; wall: number; mono: number } | undefined;
@@ -14,11 +16,12 @@ export class Clock {
 
   /** Returns a time that is not ahead of the cluster's, if the last reading is fresh. */
   estimate(): bigint | undefined {
-    // The wall clock judges its age, since the other stands still while the machine is suspended.
-    if (this.#reading === undefined || Math.abs(Date.now() - this.#reading.wall) > READING_LASTS_MS) {
+    if (this.#reading === undefined) {
       return undefined;
     }
-    return this.#reading.timestamp + BigInt(Math.floor((performance.now() - this.#reading.mono) * 1e6));
+    const age = performance.now() - this.#reading.mono;
+    const slept = Date.now() - this.#reading.wall - age;
+    return age <= READING_LASTS_MS && slept < SLEEP_NOTICED_MS ? this.#reading.timestamp + BigInt(Math.floor(age * 1e6)) : undefined;
   }
 
   /** Makes one attempt at a reading, which all who need one share. */
