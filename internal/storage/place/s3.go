@@ -14,14 +14,12 @@ import (
 	"net/url"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -124,7 +122,6 @@ type s3Bucket struct {
 	client minio.Core
 }
 
-// openS3 looks for credentials only on this machine, and anew each time, so that they can be replaced.
 func openS3(name string) (*s3Bucket, error) {
 	a, err := parseS3(name)
 	if err != nil {
@@ -134,9 +131,9 @@ func openS3(name string) (*s3Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	creds := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	if found, err := creds.GetWithContext(nil); err != nil || found.SignerType.IsAnonymous() {
-		return nil, noCredentials()
+	creds, err := findCredentials()
+	if err != nil {
+		return nil, err
 	}
 	shared, err := transport()
 	if err != nil {
@@ -150,22 +147,6 @@ func openS3(name string) (*s3Bucket, error) {
 		return nil, err
 	}
 	return &s3Bucket{a, *client}, nil
-}
-
-func noCredentials() error {
-	file := os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
-	if home, err := os.UserHomeDir(); file == "" && err == nil {
-		usual := filepath.Join(home, ".aws", "credentials")
-		if _, err := os.Stat(usual); err == nil {
-			file = usual
-		}
-	}
-	if file == "" {
-		return errors.New("there are no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
-	}
-	_, err := os.ReadFile(file)
-	return fmt.Errorf("there are no credentials for S3 in %s: %w", file, cmp.Or(err, fmt.Errorf(
-		"it must be UTF-8 text, with aws_access_key_id and aws_secret_access_key in lower case under [%s]", cmp.Or(os.Getenv("AWS_PROFILE"), "default"))))
 }
 
 func (b *s3Bucket) key(name string) string { return strings.TrimPrefix(b.prefix+"/"+name, "/") }

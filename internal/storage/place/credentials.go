@@ -1,0 +1,81 @@
+package place
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+const (
+	// sourceVariable must say "role" before anything is asked of a metadata service or of STS.
+	sourceVariable = "SEAM_S3_CREDENTIALS"
+	// roleWithin ends one request for a role's credentials.
+	roleWithin = 5 * time.Second
+)
+
+// kept outlasts the buckets, which are opened for each piece of work. The library renews credentials
+// before they expire, and reads a file of lasting keys for each request, so that it can be replaced.
+var kept struct {
+	sync.Mutex
+	environment []string
+	creds       *credentials.Credentials
+}
+
+func findCredentials() (*credentials.Credentials, error) {
+	source := os.Getenv(sourceVariable)
+	if source != "" && source != "role" {
+		return nil, fmt.Errorf(`%s must be "role" or empty`, sourceVariable) // its value is not shown, as it may be a secret
+	}
+	kept.Lock()
+	if environment := os.Environ(); kept.creds == nil || !slices.Equal(environment, kept.environment) {
+		kept.environment, kept.creds = environment, newCredentials(source == "role")
+	}
+	creds := kept.creds
+	kept.Unlock()
+	if found, err := creds.GetWithContext(nil); err != nil {
+		return nil, fmt.Errorf("%w: this pod or machine got no credentials for its role: %v", backup.ErrAway, err)
+	} else if found.SignerType.IsAnonymous() {
+		return nil, noCredentials()
+	}
+	return creds, nil
+}
+
+func newCredentials(ofRole bool) *credentials.Credentials {
+	if !ofRole {
+		return credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	}
+	// The library has one endpoint for every kind of role, where AWS has a variable for each.
+	role := &credentials.IAM{Client: &http.Client{Timeout: roleWithin}}
+	if os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "" {
+		role.Endpoint = os.Getenv("AWS_ENDPOINT_URL_STS")
+	} else if os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI")+os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") == "" {
+		role.Endpoint = os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT")
+	}
+	return credentials.New(role)
+}
+
+func noCredentials() error {
+	file := os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
+	if home, err := os.UserHomeDir(); file == "" && err == nil {
+		usual := filepath.Join(home, ".aws", "credentials")
+		if _, err := os.Stat(usual); err == nil {
+			file = usual
+		}
+	}
+	if file == "" {
+		return errors.New("there are no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE, or " + sourceVariable + "=role")
+	}
+	_, err := os.ReadFile(file)
+	return fmt.Errorf("there are no credentials for S3 in %s: %w", file, cmp.Or(err, fmt.Errorf(
+		"it must be UTF-8 text, with aws_access_key_id and aws_secret_access_key in lower case under [%s]", cmp.Or(os.Getenv("AWS_PROFILE"), "default"))))
+}
