@@ -10,7 +10,7 @@ import (
 // that this client has been given. So a read [At] it shows every write that this client has seen acknowledged.
 //
 // If no node has answered yet, the first call asks for the time, as [Client.Connect] does. If that fails,
-// Now is this machine's clock until one answers, and promises nothing.
+// Now is this machine's clock until one answers, and promises nothing. It asks again after this machine has been suspended.
 func (c *Client) Now() int64 {
 	return (*impl.Client)(c).Now()
 }

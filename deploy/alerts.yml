@@ -167,11 +167,18 @@ groups:
           action: Run "seam check", and report a bug. A restart clears the data.
 
       - alert: SeamCertificateExpires
-        expr: (seam_certificate_expiry_time_seconds > 0) - time() < 30 * 86400
+        expr: (seam_certificate_expiry_time_seconds > 0) - time() < 30 * 86400 unless seam_certificate_due == 0
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left. After that no peer or client can connect."
           action: Renew it with "seam certs", as in "Certificates" in docs/security.md.
+
+      - alert: SeamClientCertificateExpires
+        expr: seam_client_certificates_due > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} callers of {{ $labels.instance }} have certificates that expire soon. After that they cannot connect."
+          action: The node's log names them. Issue new ones, as in "Certificates" in docs/security.md.
 
       - alert: SeamCertificateUnreadable
         expr: seam_certificate_unreadable == 1

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -18,6 +20,7 @@ import (
 func newCerts() *cobra.Command {
 	var dir string
 	var replace bool
+	ttl := lifetime(certs.DefaultTTL)
 	cmd := &cobra.Command{
 		Use:   "certs HOST...",
 		Short: "Make a certificate authority, and node, admin and client certificates",
@@ -37,7 +40,7 @@ it replaces stay valid. They are kept as ROLE.oldN.crt, so that you can revoke t
 			if !replace {
 				hosts = append(certs.Hosts(dir), hosts...)
 			}
-			if err := certs.Generate(dir, hosts); err != nil {
+			if err := certs.GenerateFor(time.Duration(ttl), dir, hosts); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Wrote certificates to %s, for %s. Everyone needs ca.crt, and:\n", dir, strings.Join(append(certs.Hosts(dir), "localhost"), ", "))
@@ -53,12 +56,36 @@ it replaces stay valid. They are kept as ROLE.oldN.crt, so that you can revoke t
 	cobra.CheckErr(cmd.MarkPersistentFlagDirname("dir"))
 	// --replace-hosts is off by default, since a host that is left out by mistake shuts out its clients. Give it once a host is retired.
 	cmd.Flags().BoolVar(&replace, "replace-hosts", false, "drop the hosts of the earlier certificate that are not named again")
-	cmd.AddCommand(newIssue(&dir), newRevoke(&dir))
+	cmd.Flags().Var(&ttl, "ttl", ttlUsage)
+	cmd.AddCommand(newIssue(&dir), newCertsList(&dir), newRevoke(&dir))
 	return cmd
 }
 
+const ttlUsage = "how long a certificate lasts, such as 12h or 90d"
+
+// A lifetime is a flag's duration, which may be in days.
+type lifetime time.Duration
+
+const day = 24 * time.Hour
+
+func (l *lifetime) Type() string { return "duration" }
+
+func (l *lifetime) String() string { return fmt.Sprintf("%gd", float64(*l)/float64(day)) }
+
+func (l *lifetime) Set(text string) error {
+	d, err := time.ParseDuration(text)
+	if days, notDays := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); notDays == nil && strings.HasSuffix(text, "d") {
+		d, err = time.Duration(days)*day, nil
+	}
+	if err != nil || d < time.Minute || d > 20*365*day {
+		return errors.New("give a time from 1m to 7300d, such as 12h or 90d")
+	}
+	*l = lifetime(d)
+	return nil
+}
+
 // guessedCommands are words that people try after "seam certs", and that must not replace the folder's keys.
-var guessedCommands = strings.Fields("add check create delete gen generate get help info init inspect list ls new remove renew rm rotate show status unrevoke verify view")
+var guessedCommands = strings.Fields("add check create delete gen generate get help info init inspect ls new remove renew rm rotate show status unrevoke verify view")
 
 // looksLikeCommand is true of such a word, and of "revoke-client" and its like. A host has a dot or a port, or another name.
 func looksLikeCommand(word string) bool {
@@ -75,7 +102,7 @@ func parseHosts(cmd *cobra.Command, args []string) (hosts []string, _ error) {
 	if like := cmd.SuggestionsFor(args[0]); len(like) > 0 && len(args[0]) > 2 {
 		return nil, fmt.Errorf("unknown command %q: did you mean %q? %s", args[0], like[0], ifHost)
 	} else if looksLikeCommand(args[0]) {
-		return nil, fmt.Errorf(`unknown command %q: there are "issue" and "revoke". %s`, args[0], ifHost)
+		return nil, fmt.Errorf(`unknown command %q: there are "issue", "list" and "revoke". %s`, args[0], ifHost)
 	}
 	for _, text := range strings.FieldsFunc(strings.Join(args, ","), func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
 		host, err := certs.ParseHost(text)
@@ -95,14 +122,16 @@ func newIssue(dir *string) *cobra.Command {
 		Use:   "issue NAME",
 		Short: "Make a certificate for one program or person",
 		Long: `Make a certificate for one program or person, in a folder of its own that they pass
-to --certs. NAME appears in the nodes' logs. Keep a copy of the certificate, so that
-you can revoke it.`,
+to --certs. NAME appears in the nodes' logs. The authority keeps a copy of the
+certificate, which "seam certs list" shows, so that you can revoke it.`,
 		Example: "  seam certs issue statements --role reader --prefix journal/\n  seam certs issue alice --role admin",
 		Args:    usageArgs,
 	}
 	role := cmd.Flags().String("role", "client", "`reader`, client or admin")
 	suggest(cmd, "role", "reader", "client", "admin")
 	prefixes := cmd.Flags().StringArray("prefix", nil, `allow only keys that begin with this, in which \xNN is a byte; may be repeated`)
+	ttl := lifetime(certs.DefaultTTL)
+	cmd.Flags().Var(&ttl, "ttl", ttlUsage)
 	out := cmd.Flags().String("out", "", "the `DIR` to write to (default: NAME, inside --dir)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		g := certs.Grant{Role: certs.Role(*role), Name: args[0]}
@@ -128,7 +157,7 @@ you can revoke it.`,
 		} else if *out == "" {
 			*out = filepath.Join(*dir, g.Name)
 		}
-		if err := certs.Issue(*dir, *out, g); err != nil {
+		if err := certs.IssueFor(time.Duration(ttl), *dir, *out, g); err != nil {
 			return err
 		}
 		_, err := fmt.Fprintf(cmd.OutOrStdout(), "Wrote a %s certificate for %s. Use it with --certs %s.\n", g.Role, g.Name, *out)

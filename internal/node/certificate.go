@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
 const (
@@ -12,9 +13,7 @@ const (
 	certificateEvery = 2 * time.Second
 	// firstWordEvery is how soon the first vote on the time ends the connections of a peer whose certificate had expired.
 	firstWordEvery = 50 * time.Millisecond
-	// renewWithin is how long before a certificate expires the log begins to say so.
-	renewWithin = 30 * 24 * time.Hour
-	remindEvery = time.Hour
+	remindEvery    = time.Hour
 )
 
 // watchCertificate logs what will stop new connections, while the open ones still hide it.
@@ -32,12 +31,24 @@ func (n *Node) watchCertificate() {
 		if err != nil {
 			remind(slog.LevelWarn, "cannot load the certificate's files, so the last good ones stay in use", "err", err)
 		}
-		if left := time.Until(expiry); left <= 0 {
+		if time.Until(expiry) <= 0 {
 			remind(slog.LevelError, `the certificate has expired, and new connections fail: renew it with "seam certs"`, "expiry", expiry)
-		} else if left < renewWithin {
+		} else if time.Until(n.certs.Due()) <= 0 {
 			remind(slog.LevelWarn, `the certificate expires soon: renew it with "seam certs"`, "expiry", expiry)
 		}
+		if due := dueCallers(n.certs.Callers()); len(due) > 0 {
+			remind(slog.LevelWarn, `callers' certificates expire soon: renew them with "seam certs issue"`, "count", len(due), "first", due[:min(len(due), 10)])
+		}
 	}
+}
+
+func dueCallers(callers []certs.Caller) (names []string) {
+	for _, c := range callers {
+		if time.Now().After(c.Due) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // listenForTime comes before the first client is served.
@@ -79,15 +90,22 @@ func (n *Node) latestTime() (_ time.Time, known bool) {
 // strangers reports on certificates, and on those who show none.
 func (s scrape) strangers(n *Node) {
 	var (
-		expiry int64
-		err    error
+		expiry, callerExpiry int64
+		callers              []certs.Caller
+		err                  error
 	)
 	if n.certs != nil {
 		var at time.Time
 		at, err = n.certs.Check()
 		expiry = at.Unix()
+		if callers = n.certs.Callers(); len(callers) > 0 {
+			callerExpiry = callers[0].Expiry.Unix()
+		}
 	}
 	s.gauge("certificate_expiry_time_seconds", "When the node's certificate or its authority's expires, in Unix time; 0 with --insecure.", float64(expiry))
+	s.flag("certificate_due", "Whether the node's certificate has under 30 days and under a quarter of its life left.", n.certs != nil && time.Until(n.certs.Due()) <= 0)
+	s.gauge("client_certificate_expiry_time_seconds", "When the first certificate expires among the callers of the last day, in Unix time; 0 if there were none.", float64(callerExpiry))
+	s.gauge("client_certificates_due", "Callers of the last day whose certificates have under 30 days and under a quarter of their life left.", float64(len(dueCallers(callers))))
 	s.flag("certificate_unreadable", "Whether the certificate's files cannot be loaded, so that older ones are in use.", err != nil)
 	s.counter("strangers_evicted_total", "Connections that had shown no certificate, and were closed to make room.", n.port.Evicted()+n.web.Evicted())
 }

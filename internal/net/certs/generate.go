@@ -5,6 +5,7 @@
 package certs
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -17,6 +18,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 )
 
@@ -36,16 +38,23 @@ const (
 
 const (
 	authority = "ca"
+	// issuedDir has a copy of each certificate that Issue made. No holder's folder is named with a dot by default.
+	issuedDir = ".issued"
 	year      = 365 * 24 * time.Hour
 	// backdate lets machines whose clocks are behind accept a new certificate.
 	backdate = 24 * time.Hour
+	// DefaultTTL is how long a certificate lasts unless another time is asked for.
+	DefaultTTL = 5 * year
 )
 
 // Generate writes a certificate for each role into dir, replacing any there. The
 // node's is valid for hosts and for loopback. It keeps the folder's authority if
 // there is one, so running it again renews certificates or adds hosts.
 // A certificate that it replaces is kept, as ROLE.oldN.crt.
-func Generate(dir string, hosts []string) error {
+func Generate(dir string, hosts []string) error { return GenerateFor(DefaultTTL, dir, hosts) }
+
+// GenerateFor is Generate with certificates that last for ttl.
+func GenerateFor(ttl time.Duration, dir string, hosts []string) error {
 	node := templateOf(Grant{Role: Node, Name: "seam node"})
 	node.ExtKeyUsage = append(node.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	if err := addHosts(node, hosts); err != nil {
@@ -68,6 +77,7 @@ func Generate(dir string, hosts []string) error {
 		if role != Node {
 			template = templateOf(Grant{Role: role, Name: "seam " + string(role)})
 		}
+		template.NotAfter = time.Now().Add(ttl)
 		if err := keepOld(dir, string(role)); err != nil {
 			return err
 		}
@@ -101,7 +111,10 @@ func keepOld(dir, name string) error {
 }
 
 // Issue makes one more certificate with the authority in dir. It fills the folder out with all that its holder needs.
-func Issue(dir, out string, g Grant) error {
+func Issue(dir, out string, g Grant) error { return IssueFor(DefaultTTL, dir, out, g) }
+
+// IssueFor is Issue with a certificate that lasts for ttl. The authority keeps a copy, by which it can be listed and revoked.
+func IssueFor(ttl time.Duration, dir, out string, g Grant) error {
 	ca, authorities, err := loadAuthority(dir)
 	if err != nil {
 		return err
@@ -127,7 +140,16 @@ func Issue(dir, out string, g Grant) error {
 	if err := replaceFile(certPath(out, authority), encode(authorities), 0o644); err != nil {
 		return err
 	}
-	return issue(out, name, templateOf(g), ca)
+	template := templateOf(g)
+	template.NotAfter = time.Now().Add(ttl)
+	if err := os.MkdirAll(filepath.Join(dir, issuedDir), 0o700); err != nil {
+		return err
+	}
+	if err := issue(out, name, template, ca); err != nil {
+		return err
+	}
+	made := readFile(certPath(out, name))
+	return cmp.Or(made.err, replaceFile(certPath(filepath.Join(dir, issuedDir), rand.Text()[:12]), []byte(made.data), 0o644))
 }
 
 func templateOf(g Grant) *x509.Certificate {
@@ -136,7 +158,7 @@ func templateOf(g Grant) *x509.Certificate {
 		URIs:        prefixURIs(g.Prefixes),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-		NotAfter:    time.Now().Add(5 * year),
+		NotAfter:    time.Now().Add(DefaultTTL),
 	}
 }
 

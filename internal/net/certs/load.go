@@ -29,6 +29,8 @@ type Source struct {
 	cert     *tls.Certificate
 	trust    *trust
 	watchers map[*watcher]bool
+	// lastOf has the last connection that each name opened.
+	lastOf map[string]*watcher
 	// expiry is the certificate's, or its authority's if that comes first.
 	expiry time.Time
 	// rechecked is when the files were last read for a client's connection.
@@ -39,7 +41,7 @@ type Source struct {
 
 // Load reads the files of a role.
 func Load(dir string, role Role) (*Source, error) {
-	s := &Source{dir: dir, role: role, trust: new(trust), watchers: map[*watcher]bool{}}
+	s := &Source{dir: dir, role: role, trust: new(trust), watchers: map[*watcher]bool{}, lastOf: map[string]*watcher{}}
 	if err := s.reload(); err != nil {
 		return nil, fmt.Errorf("loading the %s certificate: %w", role, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 )
@@ -209,6 +210,7 @@ type watcher struct {
 	since     time.Time
 	expiry    time.Time
 	opened    time.Time // by the machine's clocks
+	closed    time.Time
 	drop      func()
 }
 
@@ -226,6 +228,8 @@ func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
 		// The files may have changed since the handshake.
 		if w.expiry.IsZero() {
 			drop()
+		} else {
+			s.lastOf[w.presented[0].Subject.CommonName] = w
 		}
 	}
 	s.watchers[w] = true
@@ -233,6 +237,7 @@ func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.watchers, w)
+		w.closed, w.drop = time.Now(), nil // lastOf must not keep the connection
 	}
 }
 
@@ -242,6 +247,7 @@ func (t *trust) keeps(w *watcher) bool {
 
 // dropDistrusted follows a change of trust. The caller holds mu.
 func (s *Source) dropDistrusted() {
+	maps.DeleteFunc(s.lastOf, func(_ string, w *watcher) bool { return !s.trust.keeps(w) })
 	for w := range s.watchers {
 		if !s.trust.keeps(w) {
 			delete(s.watchers, w)
