@@ -44,6 +44,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [hostile-writes](decisions/hostile-writes.md) | Can a client's write stop all three replicas? |
 | [memory](decisions/memory.md) | Who owns `node.memory`, and why is the gRPC server still our own? |
 | [scan-buffers](decisions/scan-buffers.md) | What bounds the blocks that running scans hold? |
+| [credentials](decisions/looking-after-credentials.md) | How are certificates listed and renewed in time, and when is a role used for S3? |
 | [access](decisions/access.md) | Who may do what, and how does trust end? |
 | [upgrades](decisions/upgrades.md) | How does a cluster move to a new format? |
 | [dropping-a-release](decisions/dropping-a-release.md) | How does a release stop being a peer? |

@@ -602,3 +602,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [A node that kept freezing got its leaders back each time](../decisions/stalls.md#the-probation) | |
 | [Emptied ranges never merged while scans crossed them](../decisions/load-by-cost.md) | |
 | [The packages took a late refusal for the answer to a lost attempt](refusal-after-a-lost-attempt.md) | |
+| [A client that had been suspended dated a request before the restore](date-from-a-suspended-client.md) | |

@@ -1594,7 +1594,7 @@ Of 30 runs, 29 passed. The machine's wall clock jumped ahead twice meanwhile, by
 **The failure of `salvage` is not explained.** It failed `replay-undecided` for one of 48,617 operations, and no other check. A dated transaction, called at 69.6 s, about 7 s after the restore began, never learned its fate:
 "outcome unknown: the request ID may have been used, and its record lost or forgotten: it is too old, or its span is in doubt after a salvage or an upgrade".
 The first jump of the clock came at about that moment, but is far shorter than the replay's `request.keep` of 75 s. The second is longer, but came nearly a minute later, and the caller repeats a write all that while. So the clock alone does not explain it.
-A doubt from the salvage gives the same message, but the run had cleared those. The message is only that of the last repeat. This may be a bug that costs an answer; no check saw a loss or a wrong answer.
+A doubt from the salvage gives the same message, but the run had cleared those. The message is only that of the last repeat. This may be a bug that costs an answer; no check saw a loss or a wrong answer. [It was traced later](../bugs/date-from-a-suspended-client.md), and the first jump does explain it.
 
 The check is partial. For lack of time, 35 of the script's 64 runs were not made: `tangle`, `clocks`, `large-values`, `power`, `slow-syncs`, `five-mixed`, `five-power`, `restored-odd`, `restored-five`, `wide`, `pins`, `stranded-2`, `fsync`, `disk-needed`, `disk-all-full`, `space`, `kept`, `unmended`, `disputed`, `alone`, `elastic`, `reboot-in-turn`, `undecided`, `five`, `policies`, `salvage-three-of-five`, `salvage-clock`, `access`, `intruder`, `forger`, `overload`, `overload-etcd-crowd`, `overload-large`, `swamped`, `spilled-ids`.
 So no run here cut the power or was a scenario of overload, and no independent record of clients' requests was made. The packages for TypeScript and Python were not driven.
