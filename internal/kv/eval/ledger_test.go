@@ -27,7 +27,8 @@ var (
 	ledgerValue = flag.Int("ledger.value", 100, "its values have from this many bytes to two and a half times as many")
 	// It is off by default, as most writes need no ID. Give it to measure their records, which raised the CPU for a
 	// request from about 13 µs to 21 (journal/decisions/exactly-once.md).
-	ledgerNamed = flag.Bool("ledger.named", false, "give each of its writes a request ID")
+	ledgerInline = flag.Bool("ledger.inline", false, "keep its values in the tables, as before cluster version 4")
+	ledgerNamed  = flag.Bool("ledger.named", false, "give each of its writes a request ID")
 )
 
 // The ledger at full scale, and a node with the default memory.
@@ -56,7 +57,8 @@ func BenchmarkLedger(b *testing.B) {
 	var background sync.WaitGroup
 	e, err := mvcc.Open(vfs.Default, b.TempDir(), mvcc.Options{
 		CacheBytes: ledgerCache / share, MemTableBytes: ledgerMemTable / share,
-		Go: func(work func()) { background.Go(labeled(b, "drain", work)) },
+		ValuesInTables: func() bool { return *ledgerInline },
+		Go:             func(work func()) { background.Go(labeled(b, "drain", work)) },
 	})
 	check(b, err)
 	defer e.Close()
@@ -78,10 +80,17 @@ func BenchmarkLedger(b *testing.B) {
 		}
 	}))
 	defer close(l.collections)
-	before := e.Metrics()
+	before, seconds := e.Metrics(), 0
+	var reclaiming sync.Mutex
 	for b.Loop() {
 		background.Go(labeled(b, "sync", func() { l.check(e.SyncUndeferred()) }))
 		background.Go(labeled(b, "tidy", e.Tidy))
+		if seconds++; seconds%2 == 0 && reclaiming.TryLock() {
+			background.Go(labeled(b, "reclaim", func() {
+				defer reclaiming.Unlock()
+				l.check(e.Reclaim(b.Context()))
+			}))
+		}
 		l.all("worker", (*ledgerWorker).second)
 	}
 	used, after := cpuTime()-loadCPU, e.Metrics()
@@ -105,6 +114,7 @@ func BenchmarkLedger(b *testing.B) {
 	b.ReportMetric(float64(scanning.Microseconds())*float64(*ledgerScans)/float64(len(took)), "us/scan")
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(len(took)*stepWrites), "table-B/write")
 	b.ReportMetric(float64(after.TableBytes>>20), "table-MiB")
+	b.ReportMetric(float64(after.ValueBytes>>20), "value-MiB")
 	b.ReportMetric(float64(after.CompactionDebt>>20), "debt-MiB")
 }
 

@@ -71,6 +71,8 @@ type Config struct {
 	// Disks, if set, is what the node has heard of the stores' disks.
 	Disks    quorum.Disks
 	Versions storeenv.Versions
+	// ApartFrom is mvcc.Options.ApartFrom.
+	ApartFrom int
 	// DiskBytes is the size of the disk, or 0 if that is not known.
 	DiskBytes int64
 	// ReconcileShare is what each replica adds to the time between an idle range's

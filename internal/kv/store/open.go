@@ -13,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/readindex"
@@ -128,6 +129,7 @@ func (s *opening) openFiles(cfg Config, random *rand.Rand) (err error) {
 		// A smaller store would free too little to matter, and may be one of many on its disk.
 		BallastFrom: min(cfg.DiskBytes/16, 4*reserve),
 		Vouched:     s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Seed: s.env.Boot, Uncached: cfg.Uncached,
+		ValuesInTables: func() bool { return !cfg.Versions.MayWrite(version.Four) }, ApartFrom: cfg.ApartFrom,
 		AfterEarlier: s.env.Log.Unmarked(),
 		CheckStamp:   func(synced uint64) error { return checkLogEnd(s.env.Log.Sequence(), synced) },
 	})

@@ -21,6 +21,9 @@ const (
 // Leap picks this run's numbers, before Pebble opens. If seed is 0, any will do.
 func (fs *FS) Leap(seed uint64) { fs.leap = 1 + scramble(cmp.Or(seed, unique()), 1)%longestLeap }
 
+// Run tells this run from any other of the folder, or of a copy of it.
+func (fs *FS) Run() uint64 { return fs.leap }
+
 // List has that file the first time, when Pebble is opening.
 func (fs *FS) List(dir string) ([]string, error) {
 	names, err := fs.FS.List(dir)

@@ -86,6 +86,15 @@ func (fs sealedFS) Stat(name string) (vfs.FileInfo, error) {
 	return unsealedInfo{info}, nil
 }
 
+// CreateSealed is Sealed(...).Create for a caller that ties what it writes to the file's salt.
+func CreateSealed(disk vfs.FS, path string, key EngineID) (_ vfs.File, salt uint64, _ error) {
+	f, err := Sealed(disk, key, nil).Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, 0, err
+	}
+	return f, f.(*tableWriter).File.(*sealer).salt, nil
+}
+
 // Link is how Pebble takes a table in, which from then on is sound only under its new name.
 func (fs sealedFS) Link(from, to string) error {
 	t, err := OpenTable(fs.FS, from, fs.key, false)

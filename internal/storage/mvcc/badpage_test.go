@@ -19,9 +19,9 @@ const layeredKeys, layers = 48, 3
 
 // layered returns a disk with a table for each timestamp, whose versions and deletions hide those of the one before.
 // If they are padded, the engine's own records get tables of their own, and opening needs none of the others.
-func layered(t *testing.T, padded bool) *vfs.MemFS {
+func layered(t *testing.T, l layout, padded bool) *vfs.MemFS {
 	disk, random, value := vfs.NewCrashableMem(), rand.NewChaCha8([32]byte{}), make([]byte, 1500)
-	e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20}))
+	e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20, ValuesInTables: l}))
 	for ts := int64(1); ts <= layers; ts++ {
 		b := e.NewBatch()
 		for i := 0; i < layeredKeys; i += int(ts) {
@@ -112,43 +112,45 @@ func everyRead(t *testing.T, e *Engine) map[string]string {
 // An engine outlives a bad page, so nothing but each reader's own care keeps it from taking an error for the end of the data.
 func TestBadPageFailsAReadOrLeavesItRight(t *testing.T) {
 	t.Parallel()
-	sound := layered(t, false)
-	open := func() (vfs.FS, *Engine) {
-		disk := sound.CrashClone(vfs.CrashCloneCfg{})
-		return disk, must(Open(disk, "db", Options{MemTableBytes: 8 << 20, Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
-	}
-	_, e := open()
-	want, failed := everyRead(t, e), 0
-	check(t, e.Close())
-	for _, name := range tables(sound) {
-		content := must(io.ReadAll(must(sound.Open("db/" + name))))
-		for at := 0; at < len(content); at += 4096 {
-			disk, e := open()
-			overwrite(t, disk, "db/"+name, at, []byte{content[at] ^ 1})
-			for _, when := range []string{"before", "after"} {
-				got := everyRead(t, e)
-				failed += len(want) - len(got)
-				for read, answer := range got {
-					if answer != want[read] {
-						t.Errorf("with byte %d of %s wrong, %s differs %s a compaction", at, name, read, when)
+	eachLayout(t, func(t *testing.T, l layout) {
+		sound := layered(t, l, false)
+		open := func() (vfs.FS, *Engine) {
+			disk := sound.CrashClone(vfs.CrashCloneCfg{})
+			return disk, must(Open(disk, "db", Options{MemTableBytes: 8 << 20, Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
+		}
+		_, e := open()
+		want, failed := everyRead(t, e), 0
+		check(t, e.Close())
+		for _, name := range tables(sound) {
+			content := must(io.ReadAll(must(sound.Open("db/" + name))))
+			for at := 0; at < len(content); at += 4096 {
+				disk, e := open()
+				overwrite(t, disk, "db/"+name, at, []byte{content[at] ^ 1})
+				for _, when := range []string{"before", "after"} {
+					got := everyRead(t, e)
+					failed += len(want) - len(got)
+					for read, answer := range got {
+						if answer != want[read] {
+							t.Errorf("with byte %d of %s wrong, %s differs %s a compaction", at, name, read, when)
+						}
+					}
+					if when == "before" {
+						_ = e.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false) // it fails if it needs the page
+						e.Tidy()
 					}
 				}
-				if when == "before" {
-					_ = e.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false) // it fails if it needs the page
-					e.Tidy()
+				b := e.NewBatch()
+				check(t, errors.Join(b.Clear(everything), b.Commit()))
+				if has, _ := e.HasData(everything); has {
+					t.Errorf("with byte %d of %s wrong, a clearing left data", at, name)
 				}
+				check(t, e.Close())
 			}
-			b := e.NewBatch()
-			check(t, errors.Join(b.Clear(everything), b.Commit()))
-			if has, _ := e.HasData(everything); has {
-				t.Errorf("with byte %d of %s wrong, a clearing left data", at, name)
-			}
-			check(t, e.Close())
 		}
-	}
-	if failed == 0 {
-		t.Error("no read met a bad page")
-	}
+		if failed == 0 {
+			t.Error("no read met a bad page")
+		}
+	})
 }
 
 // A table that cannot even be opened must not pass for an empty one.
@@ -157,39 +159,41 @@ func TestBadPageThatOpeningOutlivesFailsAReadOrLeavesItRight(t *testing.T) {
 		t.Skip("it copies large tables many times, which is slow under the race detector")
 	}
 	t.Parallel()
-	sound, options := layered(t, true), Options{MemTableBytes: 8 << 20, Damaged: func(error) {}}
-	e := must(Open(sound.CrashClone(vfs.CrashCloneCfg{}), "db", options))
-	want, opened := everyRead(t, e), 0
-	check(t, e.Close())
-	for _, name := range tables(sound) {
-		size := int(must(sound.Stat("db/" + name)).Size())
-		for _, at := range []int{100, size - sealedEnd, size - 1} {
-			disk := sound.CrashClone(vfs.CrashCloneCfg{})
-			rewrite(t, disk, "db/"+name, func(b []byte) []byte { b[at] ^= 1; return b })
-			e, err := Open(disk, "db", options)
-			if errors.Is(err, ErrDamaged) {
-				continue
-			}
-			check(t, err)
-			opened++
-			for read, answer := range everyRead(t, e) {
-				if answer != want[read] {
-					t.Errorf("with byte %d of %s wrong, %s differs", at, name, read)
+	eachLayout(t, func(t *testing.T, l layout) {
+		sound, options := layered(t, l, true), Options{MemTableBytes: 8 << 20, Damaged: func(error) {}}
+		e := must(Open(sound.CrashClone(vfs.CrashCloneCfg{}), "db", options))
+		want, opened := everyRead(t, e), 0
+		check(t, e.Close())
+		for _, name := range tables(sound) {
+			size := int(must(sound.Stat("db/" + name)).Size())
+			for _, at := range []int{100, size - sealedEnd, size - 1} {
+				disk := sound.CrashClone(vfs.CrashCloneCfg{})
+				rewrite(t, disk, "db/"+name, func(b []byte) []byte { b[at] ^= 1; return b })
+				e, err := Open(disk, "db", options)
+				if errors.Is(err, ErrDamaged) {
+					continue
 				}
+				check(t, err)
+				opened++
+				for read, answer := range everyRead(t, e) {
+					if answer != want[read] {
+						t.Errorf("with byte %d of %s wrong, %s differs", at, name, read)
+					}
+				}
+				check(t, e.Close())
 			}
-			check(t, e.Close())
 		}
-	}
-	if opened == 0 {
-		t.Error("the engine never opened")
-	}
+		if opened == 0 {
+			t.Error("the engine never opened")
+		}
+	})
 }
 
 // An install cuts the tables that lie across the ends of its span, and reads them to find what is left on either side.
 func TestInstallBesideABadPageKeepsTheKeysAroundIt(t *testing.T) {
 	t.Parallel()
 	const from, to = layeredKeys / 3, 2 * layeredKeys / 3
-	middle, sound := span(string(numbered("k", from)), string(numbered("k", to))), layered(t, false)
+	middle, sound := span(string(numbered("k", from)), string(numbered("k", to))), layered(t, inTables, false)
 	options := Options{MemTableBytes: 64 << 10, Damaged: func(error) {}, Fatal: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
 	source := must(Open(sound.CrashClone(vfs.CrashCloneCfg{}), "db", options))
 	defer source.Close()

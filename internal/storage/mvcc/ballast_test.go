@@ -11,56 +11,64 @@ import (
 // Every small table of level 0 spans all that lies beneath. If they stayed, deletes would be refused for ever.
 func TestFullDiskDoesNotStayOverloaded(t *testing.T) {
 	t.Parallel()
-	e, _ := openBallasted(t, smallKeepFree*3/4)
-	for ts := range int64(stallSublevels / 2) {
-		putLarge(t, e, 400, 10, 3+ts)
-		check(t, flush(e))
-	}
-	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
-	equal(t, countLarge(t, e), largeKeys)
+	eachLayout(t, func(t *testing.T, l layout) {
+		e, _ := openBallasted(t, l, smallKeepFree*3/4)
+		for ts := range int64(stallSublevels / 2) {
+			putLarge(t, e, 400, 10, 3+ts)
+			check(t, flush(e))
+		}
+		reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
+		equal(t, countLarge(t, e), largeKeys)
+	})
 }
 
 func TestDiskBelowWhatIsKeptFreeGetsItsSpaceBack(t *testing.T) {
 	t.Parallel()
-	e, disk := openBallasted(t, smallKeepFree*3/4)
-	checkSpaceComesBack(t, e, disk, 3)
+	eachLayout(t, func(t *testing.T, l layout) {
+		e, disk := openBallasted(t, l, smallKeepFree*3/4)
+		checkSpaceComesBack(t, e, disk, 3)
+	})
 }
 
 // Every table of a backlog spans the same keys, so however they are cut, none is freed until all have been rewritten.
 func TestBacklogThatIsLargerThanTheRoomIsCompacted(t *testing.T) {
 	t.Parallel()
-	e, disk := openBallasted(t, 0)
-	buildBacklog(t, e)
-	disk.leave(smallReserve / 2)
-	reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
-	equal(t, countLarge(t, e), largeKeys)
+	eachLayout(t, func(t *testing.T, l layout) {
+		e, disk := openBallasted(t, l, 0)
+		buildBacklog(t, e)
+		disk.leave(smallReserve / 2)
+		reclaimUntil(t, e, "level 0 to shrink", func() bool { return !e.Overloaded() })
+		equal(t, countLarge(t, e), largeKeys)
+	})
 }
 
 // Other files take every byte while compactions are far behind. The backlog is over twice the usual ballast.
 func TestBallastGrowsWithABacklog(t *testing.T) {
 	t.Parallel()
-	e, disk := openBallasted(t, 1<<30)
+	e, disk := openBallasted(t, inTables, 1<<30)
 	checkDeepBacklogShrinks(t, e, disk)
 }
 
 // The store is a small part of a large disk, where a large one would leave the logs ten times its size.
 func TestSmallStoreCompactsItsBacklogOnAFullDisk(t *testing.T) {
 	t.Parallel()
-	e, disk := openFilled(t, 1<<40, Options{MemTableBytes: smallMemTable, KeepFree: 384 << 20, BallastFrom: 4 << 30}, true)
-	if used, tables := disk.used(), e.Metrics().TableBytes; used > 2*tables {
-		t.Errorf("%d bytes of tables take %d", tables, used)
-	}
-	checkDeepBacklogShrinks(t, e, disk)
-	before := e.Metrics().TableBytes
-	putLarge(t, e, 2, 0, 100)
-	collect(t, e, everything, Tombstones{}, GCOptions{Closed: 200, GCThreshold: 200})
-	reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before*2/3 })
+	eachLayout(t, func(t *testing.T, l layout) {
+		e, disk := openFilled(t, 1<<40, Options{MemTableBytes: smallMemTable, KeepFree: 384 << 20, BallastFrom: 4 << 30, ValuesInTables: l}, true)
+		if used, tables := disk.used(), e.Metrics().TableBytes; used > 2*tables {
+			t.Errorf("%d bytes of tables take %d", tables, used)
+		}
+		checkDeepBacklogShrinks(t, e, disk)
+		before := e.Metrics().TableBytes
+		putLarge(t, e, 2, 0, 100)
+		collect(t, e, everything, Tombstones{}, GCOptions{Closed: 200, GCThreshold: 200})
+		reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before*2/3 })
+	})
 }
 
 // The disk is nearly full. A backlog takes what it can of the rest, and then other files do.
 func TestBacklogThatIsLargerThanTheBallastIsCompacted(t *testing.T) {
 	t.Parallel()
-	e, disk := openBallasted(t, ballastMadeAbove*smallKeepFree)
+	e, disk := openBallasted(t, inTables, ballastMadeAbove*smallKeepFree)
 	usual := ballastBytes(disk)
 	disk.stuck.Store(true)
 	for ts := int64(3); disk.size.Load()-disk.used() > smallReserve/2 && e.sublevels() < stallSublevels-2; ts++ {
@@ -76,7 +84,7 @@ func TestBacklogThatIsLargerThanTheBallastIsCompacted(t *testing.T) {
 // The disk gets just the room with which a store would take writes again. A backlog follows, and other files take the rest.
 func TestSpentBallastIsMadeAgainBeforeNewDataHasTheRoom(t *testing.T) {
 	t.Parallel()
-	e, disk := openBallasted(t, 0)
+	e, disk := openBallasted(t, inTables, 0)
 	e.space.ballast.needed.Store(true)
 	e.space.spendBallast()
 	equal(t, ballastBytes(disk), 0)
@@ -125,10 +133,12 @@ func buildBacklog(t *testing.T, e *Engine) {
 
 func TestDiskWithNoRoomAtAllGetsItsSpaceBack(t *testing.T) {
 	t.Parallel()
-	e, _ := openBallasted(t, 0)
-	before := e.Metrics().TableBytes
-	deleteLarge(t, e, 3)
-	reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before*3/4 })
+	eachLayout(t, func(t *testing.T, l layout) {
+		e, _ := openBallasted(t, l, 0)
+		before := e.Metrics().TableBytes
+		deleteLarge(t, e, 3)
+		reclaimUntil(t, e, "the space", func() bool { return e.Metrics().TableBytes < before*3/4 })
+	})
 }
 
 // steadyDisk has the same room whatever is deleted, so it does not matter whether a spare log was left.

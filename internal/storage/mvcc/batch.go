@@ -228,10 +228,10 @@ func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live
 	if err != nil {
 		return nil, false, err
 	}
-	c := cursor{it: it}
+	c := cursor{it: it, outlines: true}
 	err = c.eachKey(appendKey(nil, span.Start, kindFirst), never, func(key []byte, v Version) bool {
 		if tombstones.visible(key, v, never).Live() {
-			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, v.Value)})
+			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, nil) + int64(c.valueSize)})
 		}
 		limit--
 		return limit >= 0
@@ -252,7 +252,7 @@ func (b *Batch) FindsLive(span keys.Span, tombstones Tombstones, at int64, budge
 	if err != nil {
 		return false, nil, err
 	}
-	c := cursor{it: it}
+	c := cursor{it: it, outlines: true}
 	err = c.eachKey(lower, at, func(key []byte, v Version) bool {
 		if *budget == 0 {
 			resume = append([]byte{}, key...)
@@ -273,7 +273,7 @@ func (b *Batch) Scan(span keys.Span, tombstones Tombstones, fn func(key []byte, 
 	if err != nil {
 		return err
 	}
-	c := cursor{it: it}
+	c := cursor{it: it, hiding: tombstones}
 	err = c.eachKey(lower, never, func(key []byte, v Version) bool {
 		return !tombstones.visible(key, v, never).Live() || fn(key, v)
 	})
@@ -284,12 +284,12 @@ func (b *Batch) Scan(span keys.Span, tombstones Tombstones, fn func(key []byte, 
 func (b *Batch) Clear(span keys.Span) error {
 	b.nonces, b.last.valid = nil, false
 	lower, upper := storedSpan(span)
-	stored, size, err := b.survey(lower, upper)
+	stored, size, values, err := b.survey(lower, upper)
 	unread := pebble.IsCorruptionError(err) // a bad page need not be read to be got rid of
 	if err != nil && !unread {
 		return err
 	}
-	if len(stored) > maxPointClear || unread {
+	if b.e.noteDeleted(values); len(stored) > maxPointClear || unread {
 		b.changes.Add(buffer.DeleteRange, 0, lower, upper)
 	} else {
 		b.changes.Add(buffer.Cleared, 0, lower, upper) // even if there is nothing, as lookups may still find what was discarded
@@ -302,19 +302,24 @@ func (b *Batch) Clear(span keys.Span) error {
 }
 
 // survey lists the entries between two stored keys, until it has more than maxPointClear,
-// and estimates the size of them all.
-func (b *Batch) survey(lower, upper []byte) (stored [][]byte, size int64, err error) {
+// and estimates the size of them all: in the tables, and of the values that may be in value files.
+func (b *Batch) survey(lower, upper []byte) (stored [][]byte, size, whole int64, err error) {
 	it, err := b.e.iterate(lower, upper, &b.changes)
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
 	for ok := it.First(); ok && len(stored) <= maxPointClear; ok = it.Next() {
 		stored = append(stored, bytes.Clone(it.Key()))
-		size += int64(len(it.Key()) + len(it.Value()))
+		value, inPlace := it.sizes()
+		if size += int64(len(it.Key()) + inPlace); value >= b.e.opts.ApartFrom {
+			whole += int64(value)
+		}
 	}
 	if err := it.Close(); err != nil || len(stored) <= maxPointClear {
-		return stored, size, err
+		return stored, size, whole, err
 	}
 	onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)
-	return stored, max(size, int64(onDisk)), err
+	// An entry takes at least leastEntryBytes of a table, however well its key is compressed.
+	const leastEntryBytes = 8
+	return stored, max(size, int64(onDisk)), whole + whole/int64(len(stored))*int64(onDisk/leastEntryBytes), err
 }

@@ -121,7 +121,7 @@ func (c *Comparison) advance(v *comparedView, stored []byte) error {
 		case v.remembers(e):
 			return differs(e)
 		case c.threshold <= v.complete:
-			if end := v.ours.end(e); v.covers(e, len(v.it.Value())) && end > v.complete {
+			if end := v.ours.end(e); v.covers(e, v.it.size()) && end > v.complete {
 				return differs(e)
 			}
 			v.it.Next()

@@ -16,6 +16,7 @@ import (
 //	'd' key 0x00 kindAttempt id ^timestamp     a record that expires with history
 //	'd' key 0x00 kindRequest id ^timestamp     a record named by the caller
 //	'd' key 0x00 kindDated id ^timestamp       one that was dated too, in store format 13
+//	'e' number                                 a value file that is in use
 //	'f' count                                  the receipt of an ingest
 //	'm' key                                    the caller's own metadata
 //	'n' buffer count                           a pack of changes that are not yet in tables
@@ -25,6 +26,7 @@ import (
 // to one key is contiguous, newest first, and a span of keys is a span of Pebble.
 const (
 	dataPrefix    = 'd'
+	valuesPrefix  = 'e'
 	ingestPrefix  = 'f'
 	metaPrefix    = 'm'
 	packPrefix    = 'n'

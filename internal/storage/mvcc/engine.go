@@ -11,6 +11,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
+	"github.com/seamkv/seam/internal/storage/valuefile"
 )
 
 var (
@@ -54,6 +55,11 @@ type Options struct {
 	// Uncached lets a simulation say, in place of the kernel, that reading a key would wait for the disk.
 	Uncached func(key []byte) bool
 
+	// ValuesInTables, while it returns true, keeps flushes from writing value files, which earlier releases cannot read.
+	ValuesInTables func() bool
+	// ApartFrom, unless it is 0, is the size from which a version goes to a value file. It is for simulations, whose values are tiny.
+	ApartFrom int
+
 	// packTableBytes is the size of one of Pebble's memtables.
 	packTableBytes int64
 	// AfterEarlier is set if an earlier release was the last to run the engine, so that it may have named any table.
@@ -88,6 +94,7 @@ type Engine struct {
 	// Reading.
 	cache                *pointread.Cache
 	tables               *pointread.Tables
+	values               *valuefile.Files
 	gaps                 gaps
 	lookups, directReads atomic.Int64
 
@@ -95,6 +102,7 @@ type Engine struct {
 	janitor    janitor
 	lingering  lingering
 	space      space
+	gathering  gathering
 	prefaulted sync.Once
 	// writtenAtReclaim is how much had been written at the last Reclaim.
 	writtenAtReclaim atomic.Int64
@@ -111,12 +119,14 @@ func (e *Engine) Close() error {
 	err := e.closePebble()
 	if e.err() == nil { // or the folder may be another run's by now
 		e.dropLeftovers()
+		e.values.Tidy()
 	}
 	return errors.Join(err, e.err())
 }
 
 func (e *Engine) closePebble() error {
 	e.fs.Backoff.End(true)
+	e.values.Close()
 	return e.db.Close()
 }
 
@@ -138,6 +148,7 @@ func (e *Engine) commit(b *pebble.Batch) error {
 	e.janitor.committed(int64(b.Len()), e.opts.packTableBytes)
 	e.receipts.mu.Lock()
 	defer e.receipts.mu.Unlock()
+	e.gathering.store(b, e.values.Bytes())
 	e.failure.Try(func() error { return e.receipts.commitStep(b, e.opts.Stamp()) })
 	return e.err()
 }

@@ -92,7 +92,7 @@ func TestFailedDiskFailsEveryLaterWrite(t *testing.T) {
 
 func TestCorruptTableIsNeverServed(t *testing.T) {
 	fs := vfs.NewMem()
-	e := must(Open(fs, "db", Options{}))
+	e := must(Open(fs, "db", Options{ValuesInTables: inTables}))
 	fill(t, e, "a", 1<<15, 1)
 	check(t, flush(e))
 	lower, upper := storedSpan(everything)

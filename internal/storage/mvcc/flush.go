@@ -14,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/buffer"
+	"github.com/seamkv/seam/internal/storage/valuefile"
 )
 
 // newTablePrefix begins the names of the tables that the engine writes for an ingest, until Pebble has taken them in.
@@ -101,7 +102,7 @@ func (e *Engine) flushThrough(number uint64) error {
 // flushBuffer may be told to write one table that encloses all others. To place any other, Pebble
 // may read the table around it. So that is how a store with a bad page goes on.
 func (e *Engine) flushBuffer(b *buffer.Buffer, enclosing bool) (err error) {
-	f := &flushJob{e: e, cursor: b.Cursor(nil), enclosing: enclosing, fleeting: map[string]bool{}}
+	f := &flushJob{e: e, cursor: b.Cursor(nil), enclosing: enclosing, fleeting: map[string]bool{}, apart: e.newSeparator()}
 	defer func() {
 		if err != nil {
 			f.discard()
@@ -110,6 +111,8 @@ func (e *Engine) flushBuffer(b *buffer.Buffer, enclosing bool) (err error) {
 	if err := f.write(); err != nil {
 		return err
 	}
+	f.apart = nil // an ingest that fails may yet have listed the files, and if not, a tally finds them empty
+	e.values.Add(f.values)
 	if err := e.ingest(f.paths, keys.Span{}, b.Number+1); err != nil {
 		return err
 	}
@@ -148,6 +151,9 @@ type flushJob struct {
 	cursor    buffer.Cursor
 	enclosing bool
 
+	apart  *separator
+	values []valuefile.Info
+
 	paths []string
 	cuts  [][]byte
 	// The open table begins at from, has size bytes, and is to end at cutAt if that is not nil.
@@ -169,8 +175,9 @@ func (f *flushJob) write() error {
 		if receipted || c.Key != nil && c.Key[0] == dataPrefix {
 			err = f.add(c.Current())
 			c.Step()
-		} else if receipted, err = true, f.cutBefore([]byte{ingestPrefix}); err == nil {
-			err = f.e.writeIngestReceipt(f.table, c.Number+1)
+		} else if receipted, err = true, f.cutBefore([]byte{valuesPrefix}); err == nil {
+			f.values, err = f.apart.finish()
+			err = errors.Join(err, listValueFiles(f.table, f.values, nil), f.e.writeIngestReceipt(f.table, c.Number+1))
 		}
 	}
 	if err != nil {
@@ -199,8 +206,15 @@ func (f *flushJob) add(it buffer.Item) error {
 	if err := f.cutBefore(key); err != nil {
 		return err
 	}
-	f.size, f.last = f.size+int(it.Size()), key
-	return f.table.Raw().Add(pebble.MakeInternalKey(key, 0, kind), it.Value(), false)
+	value := it.Value()
+	if it.Op() == buffer.Set {
+		var err error
+		if value, err = f.apart.place(key, value, f.last); err != nil {
+			return err
+		}
+	}
+	f.size, f.last = f.size+buffer.ItemHeader+len(key)+len(value), key
+	return f.table.Raw().Add(pebble.MakeInternalKey(key, 0, kind), value, false)
 }
 
 // cutBefore begins another table if that is due: at a leap, or where the last flush did, unless that makes one far too small or large.
@@ -272,6 +286,7 @@ func (f *flushJob) end(before []byte) (err error) {
 }
 
 func (f *flushJob) discard() {
+	f.apart.discard()
 	if f.table != nil {
 		_ = f.table.Close() // it is not wanted
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestFlushedTableDoesNotLieOverWhatItLeaps(t *testing.T) {
-	e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 16 << 20}))
+	e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 16 << 20, ValuesInTables: inTables}))
 	defer func() { check(t, e.Close()) }()
 	fill(t, e, "m", 10_000, 1)
 	check(t, e.flush())

@@ -46,7 +46,12 @@ type Garbage struct {
 	changes buffer.Changes
 	// exported is what the entries would take in an export.
 	exported int64
-	extent   removal
+	// inPlace is what the tables have for the value that the pass is on.
+	inPlace int
+	extent  removal
+	// values is the size of those that are apartFrom or larger, and so may be in value files.
+	values    int64
+	apartFrom int
 	// deleted is set if it has the last value of a key.
 	deleted bool
 }
@@ -61,9 +66,13 @@ func (g *Garbage) discard(stored []byte, valueSize int) {
 
 func (g *Garbage) remove(op buffer.Op, hash uint64, stored []byte, valueSize int) {
 	var size [binary.MaxVarintLen64]byte
-	g.changes.Add(op, hash, stored, binary.AppendUvarint(size[:0], uint64(len(stored)+valueSize)))
-	g.extent.bytes += int64(len(stored) + valueSize)
+	inTables := len(stored) + min(valueSize, g.inPlace)
+	g.changes.Add(op, hash, stored, binary.AppendUvarint(size[:0], uint64(inTables)))
+	g.extent.bytes += int64(inTables)
 	g.exported += entrySize(len(stored), valueSize)
+	if valueSize >= g.apartFrom {
+		g.values += int64(valueSize)
+	}
 }
 
 // gcPass is the state of a pass.
@@ -90,7 +99,7 @@ type gcPass struct {
 func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err error) {
 	v.using.Lock()
 	defer v.using.Unlock()
-	s, g := &v.gc, new(Garbage)
+	s, g := &v.gc, &Garbage{apartFrom: v.e.opts.ApartFrom}
 	if s.done {
 		return g, true, nil
 	}
@@ -125,7 +134,8 @@ func (v *View) Tally() Tally {
 }
 
 func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
-	stored, size := it.Key(), len(it.Value())
+	stored, size := it.Key(), 0
+	size, g.inPlace = it.sizes()
 	e, err := parseEntry(stored)
 	if err != nil {
 		return err
@@ -140,8 +150,8 @@ func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *G
 	switch {
 	case e.kind == kindVersion:
 		if end := s.visitVersion(stored, size, tombstones, opts.GCThreshold, g); e.timestamp <= opts.Closed && opts.Closed < end {
-			v, err := versionAt(it)
-			s.tally.LiveBytes += LiveSize(s.key, v.Value)
+			_, valueSize, err := it.outline()
+			s.tally.LiveBytes += LiveSize(s.key, nil) + int64(valueSize)
 			return err
 		}
 	case e.kind == kindAttempt && e.timestamp > opts.GCThreshold:
@@ -229,6 +239,7 @@ func (e *Engine) Collect(g *Garbage, t *Track) error {
 	if t != nil {
 		sections = []section{{track: t, end: g.Len()}}
 	}
+	e.noteDeleted(g.values)
 	err := e.addToBuffer(&g.changes, sections)
 	var key []byte
 	for i := range g.changes.List {

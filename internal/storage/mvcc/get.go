@@ -1,11 +1,14 @@
 package mvcc
 
 import (
+	"cmp"
+	"errors"
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/pointread"
+	"github.com/seamkv/seam/internal/storage/valuefile"
 )
 
 // Get returns what key held at a timestamp, or nil. The item has no Key, and is
@@ -21,6 +24,8 @@ func (e *Engine) Get(key []byte, at int64, tombstones Tombstones) (*seampb.Item,
 // until it is used again.
 type finder struct {
 	pointread.Lookup
+	values valuefile.Lookup
+	found  []byte // the stored key, if its value is in a file
 }
 
 var finders = sync.Pool{New: func() any { return new(finder) }}
@@ -66,11 +71,15 @@ func (f *finder) lookUp(e *Engine, hash uint64) (int64, error) {
 		f.Cold = false
 		e.cold.note()
 	}
-	if ok {
-		e.directReads.Add(1)
-		return ts, e.failure.Incomplete()
+	var err error
+	if ok && ts != 0 {
+		err = f.follow(e, ts)
 	}
-	return f.seek(e)
+	if !ok || errors.Is(err, valuefile.ErrRetired) {
+		return f.seek(e)
+	}
+	e.directReads.Add(1)
+	return ts, cmp.Or(err, e.failure.Incomplete())
 }
 
 // decode takes the outcome of a seek for a version.

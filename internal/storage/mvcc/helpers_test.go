@@ -44,6 +44,22 @@ func openEngine(t testing.TB, fs vfs.FS) *Engine {
 	return e
 }
 
+// inTables is for the tests that aim at a table's pages, or at its size, and so need the values there.
+func inTables() bool { return true }
+
+// A layout is Options.ValuesInTables.
+type layout func() bool
+
+// eachLayout runs a test with the values in the tables, and with them in value files.
+func eachLayout(t *testing.T, test func(t *testing.T, l layout)) {
+	for name, l := range map[string]layout{"in tables": inTables, "apart": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, l)
+		})
+	}
+}
+
 func inBackground(work func()) { go work() }
 
 // flush puts all that is committed in tables.

@@ -169,7 +169,7 @@ func (w *historyWalk) step(e entry) (ok bool, err error) {
 		w.target = appendTimestamp(append(append(w.target[:0], w.owner...), kindVersion), w.before-1)
 		return w.advance(), nil
 	case e.kind == kindVersion:
-		version, err := versionAt(w.it)
+		version, err := w.version(e)
 		if err != nil {
 			return false, err
 		}
@@ -192,6 +192,15 @@ func (w *historyWalk) step(e entry) (ok bool, err error) {
 	}
 	w.target = append(append(w.target[:0], w.owner...), next...)
 	return w.advance(), nil
+}
+
+// version reads no value from before the period. The view may show such a version though it is deleted, and its file gone.
+func (w *historyWalk) version(e entry) (Version, error) {
+	if e.timestamp <= w.Since {
+		v, _, err := w.it.outline()
+		return v, err
+	}
+	return versionAt(w.it)
 }
 
 // take gives out a version, after the deletion that a tombstone has made of it. Another

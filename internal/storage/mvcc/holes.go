@@ -8,11 +8,31 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
+// maxHoles is how many a span is told to have. A lost value file makes one for each of its keys, and the last then takes in the rest.
+const maxHoles = 256
+
 // Holes returns the parts of a span that cannot be read, in order. All that is stored under every other key can be.
 // It stops at any error that is not damage.
 func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.Span, err error) {
+	add := func(hole keys.Span) {
+		if last := len(holes) - 1; last < 0 || len(holes) < maxHoles && bytes.Compare(holes[last].End, hole.Start) < 0 {
+			holes = append(holes, hole)
+		} else if keys.CompareEnds(holes[last].End, hole.End) < 0 {
+			holes[last].End = hole.End
+		}
+	}
+	lostValue := func(key []byte, err error) bool {
+		if isDamage(err) {
+			add(keys.Span{Start: key, End: append(slices.Clip(key), 0)})
+		}
+		return isDamage(err)
+	}
 	read := func(from []byte, all bool) (last []byte, damaged bool) {
-		last, failure := e.readFrom(keys.Span{Start: from, End: span.End}, all)
+		values := lostValue
+		if !all {
+			values = nil
+		}
+		last, failure := e.readFrom(keys.Span{Start: from, End: span.End}, values)
 		if failure != nil && !isDamage(failure) {
 			err = failure
 		}
@@ -31,9 +51,10 @@ func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.
 			return !damaged
 		})
 		if from == nil || !span.Contains(from) {
-			return append(holes, keys.Span{Start: last, End: span.End}), err
+			add(keys.Span{Start: last, End: span.End})
+			return holes, err
 		}
-		holes = append(holes, keys.Span{Start: last, End: from})
+		add(keys.Span{Start: last, End: from})
 	}
 }
 
@@ -44,8 +65,9 @@ func (b *Batch) inHole(key []byte) bool {
 	return slices.ContainsFunc(b.holes, func(hole keys.Span) bool { return hole.Contains(key) })
 }
 
-// readFrom reads the entries of a span's first key, or of all. It returns the last key that it came to, or else the span's start.
-func (e *Engine) readFrom(span keys.Span, all bool) (last []byte, _ error) {
+// readFrom reads what the tables have of a span's first key. If lostValue is not nil it reads all of every key, and goes on
+// past a bad value file if that says so. It returns the last key that it came to, or else the span's start.
+func (e *Engine) readFrom(span keys.Span, lostValue func(key []byte, err error) bool) (last []byte, _ error) {
 	if span.Empty() {
 		return span.Start, nil
 	}
@@ -62,14 +84,20 @@ func (e *Engine) readFrom(span keys.Span, all bool) (last []byte, _ error) {
 			return last, err
 		}
 		if !bytes.Equal(entry.owner, owner) {
-			if owner != nil && !all {
+			if owner != nil && lostValue == nil {
 				break
 			}
 			owner, last = append(owner[:0], entry.owner...), appendUserKey(nil, entry.owner)
 		}
-		if _, err := v.it.ValueAndErr(); err != nil {
+		if _, err := v.it.inPlace(); err != nil {
+			return last, err
+		} else if lostValue == nil {
+			continue
+		}
+		if _, err := v.it.ValueAndErr(); err != nil && !lostValue(last, err) {
 			return last, err
 		}
+		v.it.err = nil
 	}
 	return last, v.it.Error()
 }

@@ -17,41 +17,43 @@ import (
 
 func TestBadPagesCostOnlyTheKeysNearThem(t *testing.T) {
 	t.Parallel()
-	const count = 20000
-	disk := vfs.NewMem()
-	e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20}))
-	fill(t, e, "k", count, 1)
-	check(t, errors.Join(flush(e), e.Close()))
-	var name string
-	var content []byte
-	for _, table := range tables(disk) {
-		if data := must(io.ReadAll(must(disk.Open("db/" + table)))); len(data) > len(content) {
-			name, content = table, data
+	eachLayout(t, func(t *testing.T, l layout) {
+		const count = 20000
+		disk := vfs.NewMem()
+		e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20, ValuesInTables: l}))
+		fill(t, e, "k", count, 1)
+		check(t, errors.Join(flush(e), e.Close()))
+		var name string
+		var content []byte
+		for _, table := range tables(disk) {
+			if data := must(io.ReadAll(must(disk.Open("db/" + table)))); len(data) > len(content) {
+				name, content = table, data
+			}
 		}
-	}
-	for _, at := range []int{0, len(content) / 3, len(content) / 2} {
-		overwrite(t, disk, "db/"+name, at, []byte{content[at] ^ 1})
-	}
-	e = must(Open(disk, "db", Options{Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
-	defer e.Close()
+		for _, at := range []int{0, len(content) / 3, len(content) / 2} {
+			overwrite(t, disk, "db/"+name, at, []byte{content[at] ^ 1})
+		}
+		e = must(Open(disk, "db", Options{Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
+		defer e.Close()
 
-	holes := must(e.Holes(everything, pebble.IsCorruptionError))
-	read, from := 0, []byte(nil)
-	for _, hole := range append(slices.Clone(holes), keys.Span{Start: []byte("z")}) {
-		if between := (keys.Span{Start: from, End: hole.Start}); len(hole.Start) > 0 {
-			v := must(e.Pin(between, Tombstones{}))
-			check(t, v.Scan(never, func(*seampb.Item) bool { read++; return true }))
-			check(t, v.Records(func(Record) error { return nil }))
-			v.Close()
+		holes := must(e.Holes(everything, pebble.IsCorruptionError))
+		read, from := 0, []byte(nil)
+		for _, hole := range append(slices.Clone(holes), keys.Span{Start: []byte("z")}) {
+			if between := (keys.Span{Start: from, End: hole.Start}); len(hole.Start) > 0 {
+				v := must(e.Pin(between, Tombstones{}))
+				check(t, v.Scan(never, func(*seampb.Item) bool { read++; return true }))
+				check(t, v.Records(func(Record) error { return nil }))
+				v.Close()
+			}
+			from = hole.End
 		}
-		from = hole.End
-	}
-	if len(holes) != 3 || read < count*9/10 {
-		t.Errorf("the holes are %v, and %d keys are outside them", holes, read)
-	}
-	if _, err := e.Holes(everything, func(error) bool { return false }); err == nil {
-		t.Error("an error that is no damage was passed over")
-	}
+		if len(holes) != 3 || read < count*9/10 {
+			t.Errorf("the holes are %v, and %d keys are outside them", holes, read)
+		}
+		if _, err := e.Holes(everything, func(error) bool { return false }); err == nil {
+			t.Error("an error that is no damage was passed over")
+		}
+	})
 }
 
 func TestSearchFindsTheEndOfAHoleWhateverItsKeys(t *testing.T) {

@@ -2,12 +2,14 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/storage/buffer"
+	"github.com/seamkv/seam/internal/storage/valuefile"
 )
 
 // entries is an iterator, one of Pebble's, or a pointread.Merge.
@@ -33,21 +35,32 @@ type iterator struct {
 	key    []byte
 	layer  int
 	passed int // the layers' items
+
+	// hold keeps the value files that the tables point to. values is nil until one is read, and err is set once that has failed.
+	files  *valuefile.Files
+	hold   *valuefile.Hold
+	values *valuefile.Reader
+	err    error
 }
 
 // iterate opens an iterator over all that is committed between two stored keys,
 // and over some further changes, which may be nil.
 func (e *Engine) iterate(lower, upper []byte, further *buffer.Changes, filters ...pebble.BlockPropertyFilter) (it *iterator, err error) {
-	it = &iterator{lower: lower, upper: upper}
+	it = &iterator{lower: lower, upper: upper, files: e.values}
 	// The tables must have every buffer that is gone, and nothing from after the moment.
 	for {
 		buffers := e.behind.list.Load()
+		it.hold = e.values.Hold()
 		if it.pebble, err = e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, PointKeyFilters: filters}); err != nil {
+			it.hold.Release()
 			return nil, err
 		}
-		if it.layers = e.behind.pinAll(buffers, upper); it.layers != nil {
-			break
+		if e.values.IsCurrent(it.hold) {
+			if it.layers = e.behind.pinAll(buffers, upper); it.layers != nil {
+				break
+			}
 		}
+		it.hold.Release()
 		_ = it.pebble.Close() // it has read nothing
 	}
 	if it.tables = it.pebble; further != nil {
@@ -91,8 +104,12 @@ func (it *iterator) bufferOf(cs *buffer.Changes) *buffer.Buffer {
 
 func (it *iterator) Close() error {
 	unpinAll(it.layers)
-	it.layers, it.key = nil, nil
-	return it.pebble.Close()
+	if it.values != nil {
+		it.values.Close()
+	}
+	it.hold.Release()
+	it.layers, it.key, it.values, it.hold = nil, nil, nil, nil
+	return cmp.Or(it.pebble.Close(), it.err)
 }
 
 func unpinAll(layers []buffer.Cursor) {
@@ -102,16 +119,56 @@ func unpinAll(layers []buffer.Cursor) {
 }
 
 func (it *iterator) Valid() bool  { return it.key != nil }
-func (it *iterator) Error() error { return it.tables.Error() }
+func (it *iterator) Error() error { return cmp.Or(it.err, it.tables.Error()) }
 
 // Key and the value are valid until the next move.
 func (it *iterator) Key() []byte { return it.key }
 
 func (it *iterator) ValueAndErr() ([]byte, error) {
+	value, err := it.inPlace()
+	p, ok := pointerIn(it.key, value)
+	if !ok {
+		return value, err
+	} else if it.values == nil {
+		it.values = it.files.NewReader()
+	}
+	if value, err = it.values.Value(it.key, p); err != nil {
+		it.err = err
+	}
+	return value, err
+}
+
+// inPlace is the value or its pointer.
+func (it *iterator) inPlace() ([]byte, error) {
 	if it.layer < len(it.layers) {
 		return it.layers[it.layer].Current().Value(), nil
 	}
 	return it.tables.ValueAndErr()
+}
+
+// sizes returns that of the value, and that of what the tables have for it. It reads no value file, and leaves its error to Error.
+func (it *iterator) sizes() (whole, inPlace int) {
+	value, _ := it.inPlace()
+	if p, ok := pointerIn(it.key, value); ok {
+		return int(p.Size), len(value)
+	}
+	return len(value), len(value)
+}
+
+func (it *iterator) size() int {
+	whole, _ := it.sizes()
+	return whole
+}
+
+// outline returns what can be told of a version without a value file: its timestamp, whether it is live, and its value's size.
+func (it *iterator) outline() (v Version, valueSize int, err error) {
+	value, err := it.inPlace()
+	if p, ok := pointerIn(it.key, value); ok {
+		return Version{Timestamp: timestampOf(it.key), Count: 1}, int(p.Size) - int(p.Note), nil
+	} else if err == nil {
+		v, err = decodeVersion(timestampOf(it.key), value)
+	}
+	return v, len(v.Value), err
 }
 
 // Value leaves its error to Error.

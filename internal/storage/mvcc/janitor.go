@@ -83,6 +83,9 @@ func (e *Engine) Tidy() {
 	e.tables.Refresh(e.db)
 	e.cache.Yield(e.tables.SummaryBytes())
 	e.janitor.tidy()
+	if e.err() == nil { // or the folder may be another run's by now
+		e.values.Tidy()
+	}
 	buffers := *e.behind.list.Load()
 	e.lingering.leaveBuffers(buffers[len(buffers)-1].Number)
 	e.behind.free()

@@ -7,13 +7,13 @@ import (
 
 // Metrics describe an engine's size and its backlog.
 type Metrics struct {
-	// DiskBytes counts every file, and TableBytes the tables in use.
-	DiskBytes, TableBytes int64
-	L0Sublevels           int
+	// DiskBytes counts every file, TableBytes the tables and the value files in use, and ValueBytes only the latter.
+	DiskBytes, TableBytes, ValueBytes int64
+	L0Sublevels                       int
 	// CompactionDebt estimates the bytes that are waiting to be compacted.
 	CompactionDebt       int64
 	Flushes, Compactions int64
-	// WrittenBytes is what flushes, installs and compactions have written.
+	// WrittenBytes is what flushes, installs, compactions and gathering have written.
 	WrittenBytes int64
 	// Of the reads of one key that missed the cache, DirectReads counts those that
 	// went straight to the tables, and Lookups those that only Pebble could answer.
@@ -30,13 +30,14 @@ func (e *Engine) Metrics() Metrics {
 	m := e.db.Metrics()
 	total := m.Total()
 	return Metrics{
-		DiskBytes:      int64(m.DiskSpaceUsage()),
-		TableBytes:     total.TablesSize,
+		DiskBytes:      int64(m.DiskSpaceUsage()) + e.values.Bytes() + e.values.RetiredBytes(),
+		TableBytes:     total.TablesSize + e.values.Bytes(),
+		ValueBytes:     e.values.Bytes(),
 		L0Sublevels:    int(m.Levels[0].Sublevels),
 		CompactionDebt: int64(m.Compact.EstimatedDebt),
 		Flushes:        m.Flush.Count + e.flusher.count.Load(),
 		Compactions:    m.Compact.Count,
-		WrittenBytes:   int64(total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted - total.TableBytesIn + total.TableBytesIngested),
+		WrittenBytes:   int64(total.TableBytesFlushed+total.TableBytesCompacted+total.BlobBytesFlushed+total.BlobBytesCompacted-total.TableBytesIn+total.TableBytesIngested) + e.values.WrittenBytes(),
 		DirectReads:    e.directReads.Load(),
 		Lookups:        e.lookups.Load(),
 		BlockReads:     e.tables.BlockReads(),
@@ -68,7 +69,13 @@ func (e *Engine) Backlogged(importBytes int64) bool {
 // sublevels is the depth of level 0: the most tables that lie over any one key. Pebble compacts by that, so
 // nothing may wait for any other count to fall. Tables that each overlap only the next, as receipts that
 // were cut from their data do, take a sublevel each and may stay for ever.
-func (e *Engine) sublevels() (most int) {
+func (e *Engine) sublevels() int {
+	most, _ := e.deepest()
+	return most
+}
+
+// deepest returns sublevels, and a stored key that so many tables lie over.
+func (e *Engine) deepest() (most int, key []byte) {
 	var starts, ends [][]byte
 	for _, sublevel := range e.db.DebugCurrentVersion().L0SublevelFiles {
 		for t := range sublevel.All() {
@@ -86,7 +93,9 @@ func (e *Engine) sublevels() (most int) {
 		for ended < i && bytes.Compare(ends[ended], start) <= 0 {
 			ended++
 		}
-		most = max(most, i+1-ended)
+		if i+1-ended > most {
+			most, key = i+1-ended, start
+		}
 	}
-	return most
+	return most, key
 }

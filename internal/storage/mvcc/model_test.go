@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -88,7 +89,7 @@ func TestRandomOperationsMatchTheModel(t *testing.T) {
 
 func (w *world) open() {
 	// Small enough for evictions, flushes and ingests.
-	w.e = must(Open(w.fs, "db", Options{CacheBytes: 16 << (8 + w.rnd.IntN(8)), MemTableBytes: 32 << 10 << (4 * w.rnd.IntN(2)), Go: w.later}))
+	w.e = must(Open(w.fs, "db", Options{CacheBytes: 16 << (8 + w.rnd.IntN(8)), MemTableBytes: 32 << 10 << (4 * w.rnd.IntN(2)), Go: w.later, ApartFrom: []int{1, 64, 1000}[w.rnd.IntN(3)]}))
 	w.b = w.e.NewBatch()
 }
 
@@ -258,7 +259,7 @@ func (w *world) disturb() {
 		check(w, flush(w.e))
 		w.e.Tidy()
 	case 1:
-		check(w, w.e.Reclaim(w.Context()))
+		check(w, errors.Join(w.e.Reclaim(w.Context()), w.e.Gather(w.Context())))
 	case 2:
 		check(w, w.e.Close())
 		w.open()

@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
+	"github.com/seamkv/seam/internal/storage/valuefile"
 )
 
 // newEngine prepares an engine for openPebble. The caller must then let go of e.tuning.Cache.
@@ -27,6 +28,7 @@ func newEngine(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) *En
 		FS: disk, Dir: dir, EngineID: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },
 		SummaryBytes: opts.summaryBytes(),
 	})
+	e.values = valuefile.NewFiles(valuefile.Config{FS: disk, Dir: dir, EngineID: key, Failure: e.failure, FileBytes: opts.valueFileBytes()})
 	return e
 }
 
@@ -132,6 +134,9 @@ func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *
 	if err == nil {
 		slips, err = e.checkReceipts()
 	}
+	if err == nil {
+		err = e.openValueFiles()
+	}
 	if err == nil && opts.CheckStamp != nil {
 		err = opts.CheckStamp(e.RecoveredStamp())
 	}
@@ -143,6 +148,9 @@ func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *
 	}
 	if err == nil {
 		err = e.flusher.loadFleeting(e.db)
+	}
+	if err == nil {
+		err = e.values.Begin(e.fs.Run())
 	}
 	var first *buffer.Buffer
 	if err == nil {
@@ -200,6 +208,9 @@ func prove(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (stamp 
 	if e.db, err = e.openPebble(); err == nil {
 		if _, err = e.checkReceipts(); err == nil {
 			err = e.checkSalts()
+		}
+		if err == nil {
+			err = e.openValueFiles()
 		}
 		err = errors.Join(cmp.Or(e.err(), err), e.closePebble())
 	}

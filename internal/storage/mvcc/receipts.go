@@ -49,6 +49,8 @@ const (
 	kindSlip = 's'
 	// This has a table's number in place of a step (salts.go).
 	kindSalt = 't'
+	// This has 0 in place of a step, and says how many values are dead (gather.go).
+	kindDeadValues = 'v'
 )
 
 func appendReceiptKey(dst []byte, kind byte, step uint64) []byte {
@@ -160,6 +162,8 @@ func (e *Engine) checkReceipts() (slips []uint64, err error) {
 		kind := it.Key()[1]
 		if steps[kind] = append(steps[kind], binary.BigEndian.Uint64(it.Key()[2:])); kind == kindReceipt {
 			note = bytes.Clone(it.Value())
+		} else if kind == kindDeadValues {
+			e.gathering.recall(it.Value())
 		}
 	}
 	if err := it.Close(); err != nil {

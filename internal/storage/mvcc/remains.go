@@ -99,6 +99,9 @@ func openView(view *enginefs.Remains, dir string, opts Options) (_ *Engine, err 
 		first = buffer.New(e.opts.bufferBytes(), 0)
 		first.Publish()
 	}
+	if err := e.addRemainingValueFiles(); err != nil {
+		return nil, openError(dir, errors.Join(err, e.CloseRemains()))
+	}
 	e.cache = pointread.NewCache(e.opts.versionCacheBytes())
 	e.behind.byKey = map[string]*Track{}
 	e.behind.list.Store(&[]*buffer.Buffer{first})

@@ -99,7 +99,7 @@ func TestFailureFromBeforePagesWereRebuiltLeavesNoHole(t *testing.T) {
 	defer e.Close()
 	rebuildAfterAFailure := func(error) bool {
 		check(t, e.RebuildPages())
-		_, _ = e.readFrom(everything, false) // which outlasts an opening that Pebble had begun meanwhile
+		_, _ = e.readFrom(everything, nil) // which outlasts an opening that Pebble had begun meanwhile
 		return true
 	}
 	if holes := must(e.Holes(everything, rebuildAfterAFailure)); len(holes) > 0 {

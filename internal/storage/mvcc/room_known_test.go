@@ -15,7 +15,7 @@ func TestBacklogIsCompactedWithoutBallast(t *testing.T) {
 	if knownbug.Shows(t, "no-room-to-compact") { // every time
 		return
 	}
-	e, disk := openLeaving(t, 0)
+	e, disk := openLeaving(t, inTables, 0)
 	buildBacklog(t, e)
 	disk.leave(0)
 	e.space.ballast.off.Store(false)

@@ -98,12 +98,12 @@ func putLargePausing(t *testing.T, e *Engine, every, size int, ts int64, pause f
 
 // openLeaving returns an engine with 32 MiB in several levels, on a disk with that much free.
 // It is tidied as by a store, though more often, and has no ballast.
-func openLeaving(t *testing.T, free int64) (*Engine, *meteredDisk) {
-	return openFilled(t, free, Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree}, false)
+func openLeaving(t *testing.T, l layout, free int64) (*Engine, *meteredDisk) {
+	return openFilled(t, free, Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree, ValuesInTables: l}, false)
 }
 
-func openBallasted(t *testing.T, free int64) (*Engine, *meteredDisk) {
-	return openFilled(t, free, Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree}, true)
+func openBallasted(t *testing.T, l layout, free int64) (*Engine, *meteredDisk) {
+	return openFilled(t, free, Options{MemTableBytes: smallMemTable, KeepFree: smallKeepFree, ValuesInTables: l}, true)
 }
 
 func openFilled(t *testing.T, free int64, options Options, ballasted bool) (*Engine, *meteredDisk) {
@@ -170,42 +170,46 @@ func countLarge(t *testing.T, e *Engine) (n int) {
 
 func TestReclaimingLeavesTheReserveAlone(t *testing.T) {
 	t.Parallel()
-	for _, reading := range []bool{false, true} {
-		e, disk := openLeaving(t, 3*smallReserve)
-		before := disk.used()
-		var reader sync.WaitGroup
-		if reading { // a reader keeps every table that is replaced meanwhile
-			v := must(e.Pin(everything, Tombstones{}))
-			reader.Go(func() {
-				time.Sleep(2 * time.Second)
-				v.Close()
-			})
+	eachLayout(t, func(t *testing.T, l layout) {
+		for _, reading := range []bool{false, true} {
+			e, disk := openLeaving(t, l, 3*smallReserve)
+			before := disk.used()
+			var reader sync.WaitGroup
+			if reading { // a reader keeps every table that is replaced meanwhile
+				v := must(e.Pin(everything, Tombstones{}))
+				reader.Go(func() {
+					time.Sleep(2 * time.Second)
+					v.Close()
+				})
+			}
+			deleteLarge(t, e, 10)
+			reclaimUntil(t, e, "a tenth to be freed", func() bool { return disk.used() < before*92/100 })
+			reader.Wait()
+			if least := disk.size.Load() - disk.peak.Load(); least < smallReserve {
+				t.Errorf("with a reader: %v; only %d bytes were free", reading, least)
+			}
 		}
-		deleteLarge(t, e, 10)
-		reclaimUntil(t, e, "a tenth to be freed", func() bool { return disk.used() < before*92/100 })
-		reader.Wait()
-		if least := disk.size.Load() - disk.peak.Load(); least < smallReserve {
-			t.Errorf("with a reader: %v; only %d bytes were free", reading, least)
-		}
-	}
+	})
 }
 
 func TestFullDiskGetsItsSpaceBack(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		free  int64
-		every int
-	}{
-		"full":                     {smallReserve, 3},
-		"exhausted":                {smallReserve / 2, 3},
-		"after only a few deletes": {smallReserve, 100},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			e, disk := openLeaving(t, c.free)
-			checkSpaceComesBack(t, e, disk, c.every)
-		})
-	}
+	eachLayout(t, func(t *testing.T, l layout) {
+		for name, c := range map[string]struct {
+			free  int64
+			every int
+		}{
+			"full":                     {smallReserve, 3},
+			"exhausted":                {smallReserve / 2, 3},
+			"after only a few deletes": {smallReserve, 100},
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				e, disk := openLeaving(t, l, c.free)
+				checkSpaceComesBack(t, e, disk, c.every)
+			})
+		}
+	})
 }
 
 func checkSpaceComesBack(t *testing.T, e *Engine, disk *meteredDisk, every int) {
@@ -232,39 +236,41 @@ func TestTablesThatOverlapOnlyTheNextAreNoBacklog(t *testing.T) {
 
 func TestSpaceReturnsAfterARestart(t *testing.T) {
 	t.Parallel()
-	keys := 50_000
-	if testing.Short() {
-		keys /= 5
-	}
-	for name, remove := range map[string]func(*Engine){
-		"collected": func(e *Engine) {
-			collect(t, e, everything, Tombstones{}.Add(span("k000100", "l"), 20), GCOptions{Closed: 30, GCThreshold: 30, MaxKeys: 2048})
-		},
-		"cleared": func(e *Engine) {
-			b := e.NewBatch()
-			check(t, errors.Join(b.Clear(span("k000100", "l")), b.Commit()))
-		},
-	} {
-		disk, options := vfs.NewMem(), Options{MemTableBytes: 16 << 20}
-		e := must(Open(disk, "db", options))
-		fill(t, e, "k", keys, 10)
-		check(t, errors.Join(flush(e), e.db.Compact(t.Context(), nil, []byte{0xff}, false)))
-		before := e.Metrics().TableBytes
-		remove(e)
-		check(t, errors.Join(e.Sync(), e.Close()))
+	eachLayout(t, func(t *testing.T, l layout) {
+		keys := 50_000
+		if testing.Short() {
+			keys /= 5
+		}
+		for name, remove := range map[string]func(*Engine){
+			"collected": func(e *Engine) {
+				collect(t, e, everything, Tombstones{}.Add(span("k000100", "l"), 20), GCOptions{Closed: 30, GCThreshold: 30, MaxKeys: 2048})
+			},
+			"cleared": func(e *Engine) {
+				b := e.NewBatch()
+				check(t, errors.Join(b.Clear(span("k000100", "l")), b.Commit()))
+			},
+		} {
+			disk, options := vfs.NewMem(), Options{MemTableBytes: 16 << 20, ValuesInTables: l}
+			e := must(Open(disk, "db", options))
+			fill(t, e, "k", keys, 10)
+			check(t, errors.Join(flush(e), e.db.Compact(t.Context(), nil, []byte{0xff}, false)))
+			before := e.Metrics().TableBytes
+			remove(e)
+			check(t, errors.Join(e.Sync(), e.Close()))
 
-		// Pebble measures the old tables before the removal reaches one, and is slow to measure that one.
-		var linked atomic.Bool
-		e = must(Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpLink {
-				time.Sleep(200 * time.Millisecond)
-				linked.Store(true)
-			} else if linked.Load() && bytes.Contains(debug.Stack(), []byte("loadNewFileStats")) {
-				time.Sleep(30 * time.Millisecond)
-			}
-			return nil
-		})), "db", options))
-		reclaimUntil(t, e, "what was "+name, func() bool { return e.Metrics().TableBytes < before/4 })
-		check(t, e.Close())
-	}
+			// Pebble measures the old tables before the removal reaches one, and is slow to measure that one.
+			var linked atomic.Bool
+			e = must(Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpLink {
+					time.Sleep(200 * time.Millisecond)
+					linked.Store(true)
+				} else if linked.Load() && bytes.Contains(debug.Stack(), []byte("loadNewFileStats")) {
+					time.Sleep(30 * time.Millisecond)
+				}
+				return nil
+			})), "db", options))
+			reclaimUntil(t, e, "what was "+name, func() bool { return e.Metrics().TableBytes < before/4 })
+			check(t, e.Close())
+		}
+	})
 }

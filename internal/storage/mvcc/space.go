@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -51,8 +52,9 @@ type space struct {
 
 	reclaiming atomic.Int32
 	// refused is the span of the last compaction that found no room.
-	refused atomic.Pointer[removal]
-	// tables is the size of them all, as weighTables last found it.
+	refused     atomic.Pointer[removal]
+	everRefused atomic.Bool
+	// tables is the size of them all and of the value files, as weighTables last found it.
 	tables  atomic.Int64
 	ballast ballast
 }
@@ -69,6 +71,7 @@ func (s *space) weighTables() (all, level0 int64) {
 	for _, level := range levels {
 		all += int64(level.AggregateSize())
 	}
+	all += s.e.values.Bytes()
 	s.tables.Store(all)
 	return all, int64(levels[0].AggregateSize())
 }
@@ -143,11 +146,15 @@ func (s *space) compactInPieces(ctx context.Context, r removal) (removal, error)
 }
 
 func (s *space) pieceBytes() int64 {
-	most := pieceMemTables * s.opts.MemTableBytes
+	return min(pieceMemTables*s.opts.MemTableBytes, s.room()/piecesPerRoom)
+}
+
+// room is how much Reclaim may take.
+func (s *space) room() int64 {
 	if usage, err := s.disk.GetDiskUsage(s.dir); err == nil {
-		return min(most, (int64(usage.AvailBytes)-s.keepFree())/piecesPerRoom)
+		return int64(usage.AvailBytes) - s.keepFree()
 	}
-	return most
+	return math.MaxInt64
 }
 
 // compactPiece includes the last key.
@@ -159,6 +166,21 @@ func (s *space) compactPiece(ctx context.Context, first, last []byte) error {
 		}
 		s.e.fs.Backoff.End(false)
 	}
+}
+
+// compactShunned compacts a backlog that Pebble leaves alone. That keeps away from the tables of a refused
+// compaction for half a minute, and then looks again only at the next flush, which may be waiting for it.
+func (s *space) compactShunned(ctx context.Context) error {
+	depth, key := s.e.deepest()
+	if !s.everRefused.Load() || depth < behindSublevels || s.e.db.Metrics().Compact.NumInProgress > 0 {
+		return nil
+	}
+	s.reclaiming.Add(1)
+	defer s.reclaiming.Add(-1)
+	if err := s.compactPiece(ctx, key, append(bytes.Clone(key), 0)); !errors.Is(err, errTablesHeld) {
+		return err
+	}
+	return nil
 }
 
 func (s *space) noteRefused(info pebble.CompactionInfo) {
@@ -174,6 +196,7 @@ func (s *space) noteRefused(info pebble.CompactionInfo) {
 		}
 	}
 	s.refused.Store(&span)
+	s.everRefused.Store(true)
 	s.ballast.needed.Store(true)
 }
 

@@ -23,9 +23,9 @@ func statement(i int, ts int64) []byte {
 }
 
 // statementsAt returns a disk with one table, whose layout is the same whatever the values are.
-func statementsAt(t *testing.T, values int64) (disk *vfs.MemFS, path string, content []byte) {
+func statementsAt(t *testing.T, l layout, values int64) (disk *vfs.MemFS, path string, content []byte) {
 	disk = vfs.NewCrashableMem()
-	e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20}))
+	e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20, ValuesInTables: l}))
 	b := e.NewBatch()
 	for i := range statements {
 		b.Put(numbered("k", i), Version{Timestamp: 1, Created: 1, Count: 1, Value: statement(i, values)})
@@ -47,62 +47,66 @@ func overwrite(t *testing.T, disk vfs.FS, path string, offset int, data []byte) 
 }
 
 func TestStaleSectorsOfATableAreDamageToEveryReader(t *testing.T) {
-	_, _, older := statementsAt(t, 1)
-	const key, piece = statements / 2, 64 << 10
-	judge := func(item *seampb.Item) bool {
-		if bytes.Equal(item.GetValue(), statement(key, 1)) {
-			t.Error("a value of the older table was read")
+	eachLayout(t, func(t *testing.T, l layout) {
+		_, _, older := statementsAt(t, l, 1)
+		const key, piece = statements / 2, 64 << 10
+		judge := func(item *seampb.Item) bool {
+			if bytes.Equal(item.GetValue(), statement(key, 1)) {
+				t.Error("a value of the older table was read")
+			}
+			return true
 		}
-		return true
-	}
-	for name, read := range map[string]func(*Engine) error{
-		"a lookup": func(e *Engine) error {
-			item, err := e.Get(numbered("k", key), never, Tombstones{})
-			judge(item)
-			return err
-		},
-		"a scan": func(e *Engine) error {
-			v := must(e.PinForScan(everything, Tombstones{}))
-			defer v.Close()
-			return v.Scan(never, judge)
-		},
-		"an export": func(e *Engine) error {
-			v := must(e.Pin(everything, Tombstones{}))
-			defer v.Close()
-			_, _, err := v.Export(1 << 30)
-			return err
-		},
-	} {
-		disk, path, _ := statementsAt(t, 2)
-		e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20}))
-		from := (bytes.Index(older, statement(key, 1)) - piece/3) &^ 4095
-		overwrite(t, disk, path, from, older[from:from+piece])
-		if err := read(e); !errors.Is(err, ErrDamaged) {
-			t.Errorf("%s gave %v", name, err)
+		for name, read := range map[string]func(*Engine) error{
+			"a lookup": func(e *Engine) error {
+				item, err := e.Get(numbered("k", key), never, Tombstones{})
+				judge(item)
+				return err
+			},
+			"a scan": func(e *Engine) error {
+				v := must(e.PinForScan(everything, Tombstones{}))
+				defer v.Close()
+				return v.Scan(never, judge)
+			},
+			"an export": func(e *Engine) error {
+				v := must(e.Pin(everything, Tombstones{}))
+				defer v.Close()
+				_, _, err := v.Export(1 << 30)
+				return err
+			},
+		} {
+			disk, path, _ := statementsAt(t, l, 2)
+			e := must(Open(disk, "db", Options{MemTableBytes: 8 << 20}))
+			from := (bytes.Index(older, statement(key, 1)) - piece/3) &^ 4095
+			overwrite(t, disk, path, from, older[from:from+piece])
+			if err := read(e); !errors.Is(err, ErrDamaged) {
+				t.Errorf("%s gave %v", name, err)
+			}
+			_ = e.Close() // it may have failed
 		}
-		_ = e.Close() // it may have failed
-	}
+	})
 }
 
 // The twin has the same name, size and keys.
 func TestTwinOfATableIsDamage(t *testing.T) {
-	_, _, twin := statementsAt(t, 1)
-	for _, running := range []bool{false, true} {
-		disk, path, own := statementsAt(t, 2)
-		equal(t, len(twin), len(own))
-		if !running {
-			overwrite(t, disk, path, 0, twin)
+	eachLayout(t, func(t *testing.T, l layout) {
+		_, _, twin := statementsAt(t, l, 1)
+		for _, running := range []bool{false, true} {
+			disk, path, own := statementsAt(t, l, 2)
+			equal(t, len(twin), len(own))
+			if !running {
+				overwrite(t, disk, path, 0, twin)
+			}
+			e, err := Open(disk, "db", Options{MemTableBytes: 8 << 20})
+			if err == nil {
+				overwrite(t, disk, path, 0, twin)
+				_, err = e.Get(numbered("k", statements/2), never, Tombstones{})
+				_ = e.Close() // it has failed
+			}
+			if !errors.Is(err, ErrDamaged) {
+				t.Errorf("swapped while running: %v; got %v", running, err)
+			}
 		}
-		e, err := Open(disk, "db", Options{MemTableBytes: 8 << 20})
-		if err == nil {
-			overwrite(t, disk, path, 0, twin)
-			_, err = e.Get(numbered("k", statements/2), never, Tombstones{})
-			_ = e.Close() // it has failed
-		}
-		if !errors.Is(err, ErrDamaged) {
-			t.Errorf("swapped while running: %v; got %v", running, err)
-		}
-	}
+	})
 }
 
 // The blocks in the middle of a long record have nothing but their order to tell them apart.

@@ -231,7 +231,7 @@ func TestPacksOfAFlushedBufferAreNotReplayed(t *testing.T) {
 
 func TestFlushGoesOnBesideABadPage(t *testing.T) {
 	fs := vfs.NewMem()
-	e := must(Open(fs, "db", Options{MemTableBytes: 8 << 20, Damaged: func(error) {}}))
+	e := must(Open(fs, "db", Options{MemTableBytes: 8 << 20, Damaged: func(error) {}, ValuesInTables: inTables}))
 	defer e.Close()
 	fill(t, e, "k", 5000, 1)
 	check(t, flush(e))

@@ -37,6 +37,10 @@ func (o Options) withDefaults() Options {
 	if o.Stamp == nil {
 		o.Stamp = func() uint64 { return 0 }
 	}
+	if o.ValuesInTables == nil {
+		o.ValuesInTables = func() bool { return false }
+	}
+	o.ApartFrom = max(cmp.Or(o.ApartFrom, apartFrom), nonceSize+1)
 	if o.Go == nil {
 		o.Go = func(work func()) { work() }
 	}

@@ -25,7 +25,7 @@ func largeValues(t *testing.T, keys string, cut bool) *vfs.MemFS {
 
 func addLargeValues(t *testing.T, disk *vfs.MemFS, keys string, cut bool) *vfs.MemFS {
 	value := make([]byte, 300<<10)
-	e := must(Open(disk, "db", Options{Seed: sameNames}))
+	e := must(Open(disk, "db", Options{Seed: sameNames, ValuesInTables: inTables}))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	for i, key := range []byte(keys) {
 		b := e.NewBatch()
@@ -125,7 +125,7 @@ func TestTableInAnothersPlaceIsFound(t *testing.T) {
 func addBlocks(t *testing.T, disk *vfs.MemFS, keys string) (path string) {
 	value := make([]byte, 100<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	e := must(Open(disk, "db", Options{MemTableBytes: 1 << 20, Seed: sameNames}))
+	e := must(Open(disk, "db", Options{MemTableBytes: 1 << 20, Seed: sameNames, ValuesInTables: inTables}))
 	b := e.NewBatch()
 	for _, key := range []byte(keys) {
 		b.Put([]byte{key}, Version{Timestamp: 1, Created: 1, Count: 1, Value: value})
@@ -226,6 +226,7 @@ func copiesThatBeginAlike(t *testing.T, opts Options) (own, other *vfs.MemFS) {
 	// Both are copies, so that opening uses up as many names in each.
 	own, other = first.CrashClone(vfs.CrashCloneCfg{}), first.CrashClone(vfs.CrashCloneCfg{})
 	for disk, balance := range map[*vfs.MemFS]string{own: "100", other: "999"} {
+		opts.ValuesInTables = inTables
 		e := must(Open(disk, "db", opts))
 		b := e.NewBatch()
 		check(t, b.Put([]byte("a"), Version{Timestamp: 1, Created: 1, Count: 1, Value: noise}))

@@ -106,7 +106,7 @@ func (v *View) WrittenAfter(at int64, span keys.Span) (written bool, err error) 
 	if slices.ContainsFunc(v.tombstones.between(at, never), func(t tombstone) bool { return t.span.Overlaps(span) }) {
 		return true, nil
 	}
-	c := v.cursor()
+	c := cursor{it: v.it, outlines: true}
 	err = c.eachKey(appendKey(nil, span.Start, kindFirst), at, func(key []byte, _ Version) bool {
 		written = c.newer && span.Contains(key)
 		return !written && span.Contains(key)
@@ -114,7 +114,7 @@ func (v *View) WrittenAfter(at int64, span keys.Span) (written bool, err error) 
 	return written, err
 }
 
-func (v *View) cursor() cursor { return cursor{it: v.it} }
+func (v *View) cursor() cursor { return cursor{it: v.it, hiding: v.tombstones} }
 
 // steps counts the entries that were passed, with those that were collected and are not yet compacted away.
 func (v *View) steps() int {
@@ -165,7 +165,7 @@ func (v *View) StoredSplitKey(leftBytes int64) (key []byte, err error) {
 				break
 			}
 		}
-		left += entrySize(len(v.it.Key()), len(v.it.Value()))
+		left += entrySize(len(v.it.Key()), v.it.size())
 	}
 	return key, v.it.Error()
 }
@@ -184,7 +184,11 @@ func (v *View) FirstStoredKey() ([]byte, error) {
 
 // cursor walks entries key by key.
 type cursor struct {
-	it          entries
+	it *iterator
+	// eachKey reads no value file for a version that hiding hides, nor any if outlines is set. valueSize is right even so.
+	hiding      Tombstones
+	outlines    bool
+	valueSize   int
 	key, target []byte // scratch
 	owner       int    // the size of the present key's, with which target begins
 	// newer is set if the present key has a version later than the time asked for.
@@ -214,7 +218,7 @@ func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (
 		}
 		var v Version
 		if ok && bytes.HasPrefix(c.it.Key(), c.target[:prefix]) {
-			if v, err = versionAt(c.it); err != nil {
+			if v, err = c.version(at); err != nil {
 				return err
 			}
 		}
@@ -229,6 +233,14 @@ func (c *cursor) eachKey(from []byte, at int64, fn func(key []byte, v Version) (
 		c.leap = nil
 	}
 	return c.it.Error()
+}
+
+func (c *cursor) version(at int64) (v Version, err error) {
+	if c.outlines || c.hiding.firstAfter(c.key, timestampOf(c.it.Key())) <= min(at, never-1) {
+		v, c.valueSize, err = c.it.outline()
+		return v, err
+	}
+	return versionAt(c.it)
 }
 
 // afterKey makes the target the stored key that follows all of the present key's entries.
@@ -246,18 +258,20 @@ func versionAt(it entries) (Version, error) {
 	return decodeVersion(timestampOf(it.Key()), data)
 }
 
-// advance moves to the first entry at or after the target. Most keys have few
+func (c *cursor) advance() bool { return advanceTo(c.it, c.target) }
+
+// advanceTo moves on to the first entry at or after a stored key. Most keys have few
 // versions, so it tries some steps before it pays for a seek.
-func (c *cursor) advance() bool {
+func advanceTo(it entries, stored []byte) bool {
 	for range 8 {
-		if bytes.Compare(c.it.Key(), c.target) >= 0 {
+		if bytes.Compare(it.Key(), stored) >= 0 {
 			return true
 		}
-		if !c.it.Next() {
+		if !it.Next() {
 			return false
 		}
 	}
-	return c.it.SeekGE(c.target)
+	return it.SeekGE(stored)
 }
 
 // resume moves to the first entry at or after a stored key, or to the very

@@ -101,6 +101,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 	}
 	p.versions = storeenv.Versions{Newest: cmp.Or(n.build, c.config.Build, version.Newest), Cluster: p.clusterVersion}
 	config.Versions = p.versions
+	config.ApartFrom = 1 // the values are tiny
 	if c.config.UnevenWorkers {
 		config.Workers = 1 + int(config.Seed%3)
 		config.AlwaysLate = config.Seed%2 == 0

@@ -1,0 +1,424 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/storage/buffer"
+	"github.com/seamkv/seam/internal/storage/valuefile"
+)
+
+// A value file never changes, so deleting versions leaves dead records in it. Gathering frees them:
+//
+//  1. A tally reads the tables' keys and pointers, and finds how much of each file is alive.
+//  2. The live values of the emptiest files are copied to new ones, a piece at a time, in the order of their keys.
+//  3. An ingest points those keys at the copies, and takes the files that are now empty off the list.
+//
+// It looks only at the tables, and never at the buffers over them. Only an ingest changes what the tables hold, and
+// step 3 has the flusher's lock. It moves a pointer only if the tables then still have it. So it changes no
+// version, and cannot bring back one that was deleted. Nothing else makes a pointer to an old file, so a file that
+// was found to have none stays so (R64). The count of deleted bytes only says when a tally is worth its cost.
+
+// An urge is how much trouble the room is worth.
+type urge byte
+
+const (
+	whileBusy urge = iota
+	whileQuiet
+	whilePressed
+)
+
+// A tally is due once one part in tallyAt of the store may be dead. A file is emptied if one part in emptiedAt of it is.
+var urges = [...]struct{ tallyAt, emptiedAt int64 }{
+	whileBusy:    {6, 3},
+	whileQuiet:   {deletedWorthCompacting, 16},
+	whilePressed: {pressedWorthCompacting, pressedWorthCompacting},
+}
+
+const (
+	// A file is small below one part in smallShare of the usual size. Those are joined once there are fewSmall.
+	smallShare, fewSmall = 8, 16
+	// So many more small files are worth a tally, or a quarter of all the files if that is more.
+	manySmall = 128
+)
+
+// gathering is what the engine knows of its dead values.
+type gathering struct {
+	// dead is about how many bytes are. It is seldom too low.
+	dead atomic.Int64
+	// spared is how many of those the last tally left, which had the urge tallied.
+	spared  atomic.Int64
+	tallied atomic.Uint32
+	// stored is what the steps have of these. The receipts' lock guards it.
+	stored []byte
+
+	// mu is held by whoever gathers, and guards the rest.
+	mu sync.Mutex
+	// small is how many small files the last tally left, and written is as Reclaim was last told.
+	small   int
+	written int64
+	// chosen is the files that it found worth emptying, and are not empty yet. The first round of them are being emptied.
+	chosen []*usage
+	round  int
+}
+
+// noteDeleted comes before the deletion is committed, so that a step which has that has this too.
+func (e *Engine) noteDeleted(versionBytes int64) { e.gathering.dead.Add(versionBytes) }
+
+// store adds the counts to a step if they have changed, since deleted data must leave the disk after a restart too.
+func (g *gathering) store(b *pebble.Batch, valueBytes int64) {
+	if valueBytes == 0 && g.stored == nil { // an earlier release may yet open the folder
+		return
+	}
+	var room [2*binary.MaxVarintLen64 + 1]byte
+	note := binary.AppendUvarint(binary.AppendUvarint(append(room[:0], byte(g.tallied.Load())), uint64(g.dead.Load())), uint64(g.spared.Load()))
+	if !bytes.Equal(note, g.stored) {
+		g.stored = append(g.stored[:0], note...)
+		_ = b.Set(appendReceiptKey(nil, kindDeadValues, 0), g.stored, nil) // a batch with no index cannot fail
+	}
+}
+
+func (g *gathering) recall(note []byte) {
+	d := decoder{rest: note}
+	g.tallied.Store(uint32(d.number()))
+	g.dead.Store(d.number())
+	g.spared.Store(d.number())
+	g.stored = bytes.Clone(note)
+}
+
+// gatherIfDue is told how much the engine has been given in this run.
+func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
+	g, u := &e.gathering, whileBusy
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if e.space.lacks(pressedBelow) {
+		u = whilePressed
+	} else if written-g.written <= e.opts.MemTableBytes/8 {
+		u = whileQuiet
+	}
+	g.written = written
+	dead, files := g.dead.Load()-g.chosenDead(), e.values.InUse()
+	if uint32(u) <= g.tallied.Load() {
+		dead -= g.spared.Load()
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	all, _ := e.space.weighTables()
+	enough := max(all/urges[u].tallyAt, e.opts.MemTableBytes/256)
+	cluttered := len(g.chosen) == 0 && e.countSmall(files) >= g.small+max(manySmall, len(files)/4)
+	if min(dead, e.values.Bytes()) >= enough || cluttered {
+		if err := e.choose(ctx, u); err != nil {
+			return err
+		}
+	}
+	return e.emptyChosen(ctx)
+}
+
+// Gather frees the room of dead values now, as Reclaim does on a disk that is nearly full.
+func (e *Engine) Gather(ctx context.Context) error {
+	e.gathering.mu.Lock()
+	defer e.gathering.mu.Unlock()
+	if err := e.choose(ctx, whilePressed); err != nil {
+		return err
+	}
+	return e.emptyChosen(ctx)
+}
+
+func (e *Engine) isSmall(info valuefile.Info) bool {
+	return info.Size < e.opts.valueFileBytes()/smallShare
+}
+
+func (e *Engine) countSmall(files []valuefile.Info) (small int) {
+	for _, info := range files {
+		if e.isSmall(info) {
+			small++
+		}
+	}
+	return small
+}
+
+// A usage is what a tally found of a file. Its pointers are from first through last, which are stored keys.
+type usage struct {
+	valuefile.Info
+	live        int64
+	first, last []byte
+}
+
+func (u *usage) dead() int64 { return u.Size - u.live }
+
+// choose takes a tally, and lists the files to empty. Damage would only be met again, so that counts as a tally too.
+func (e *Engine) choose(ctx context.Context, u urge) error {
+	g := &e.gathering
+	counted := g.dead.Load()
+	if err := e.flush(); err != nil { // for the deletions
+		return err
+	}
+	files, err := e.tally(ctx)
+	if err != nil && !pebble.IsCorruptionError(err) {
+		return err
+	}
+	var spared int64
+	g.chosen, g.round, g.small = nil, 0, e.countSmall(e.values.InUse())
+	joined := g.small >= fewSmall
+	for _, f := range files {
+		if f.dead()*urges[u].emptiedAt < f.Size && !(joined && e.isSmall(f.Info)) {
+			spared += f.dead()
+		} else if g.chosen = append(g.chosen, f); e.isSmall(f.Info) {
+			g.small--
+		}
+	}
+	// The emptiest come first, as they make room for the rest.
+	slices.SortStableFunc(g.chosen, func(a, b *usage) int {
+		return cmp.Compare(float64(a.live)/float64(a.Size), float64(b.live)/float64(b.Size))
+	})
+	g.dead.Add(spared + g.chosenDead() - counted)
+	g.spared.Store(spared)
+	g.tallied.Store(uint32(u))
+	return err
+}
+
+func (g *gathering) chosenDead() (dead int64) {
+	for _, f := range g.chosen {
+		dead += f.dead()
+	}
+	return dead
+}
+
+// emptyChosen goes on for as long as it takes nothing that compactions need. The next Reclaim does the rest.
+func (e *Engine) emptyChosen(ctx context.Context) error {
+	g := &e.gathering
+	for len(g.chosen) > 0 && (g.chosen[0].live == 0 || e.mayCopy()) {
+		if g.round == 0 {
+			if g.round = e.roomFor(g.chosen); g.round == 0 {
+				e.space.ballast.needed.Store(true)
+				return nil
+			}
+		}
+		if err := e.emptyPiece(ctx); err != nil {
+			if g.round = 0; pebble.IsCorruptionError(err) {
+				g.spared.Add(g.chosenDead())
+				g.chosen = nil
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// mayCopy is false while level 0 is deep, or the disk would fill with files that only wait for their readers.
+func (e *Engine) mayCopy() bool {
+	e.values.Tidy()
+	return e.sublevels() < behindSublevels && !(e.values.RetiredBytes() > e.opts.valueFileBytes() && e.space.lacks(pressedBelow+1))
+}
+
+// roomFor returns how many of some files to empty together. All their copies may be made before any of them is removed.
+func (e *Engine) roomFor(files []*usage) (n int) {
+	e.space.reclaiming.Add(1)
+	defer e.space.reclaiming.Add(-1)
+	room := e.space.room()
+	if files[0].live > max(room, 0) {
+		return 0
+	}
+	for room /= piecesPerRoom; n < len(files) && (files[n].live == 0) == (files[0].live == 0); n++ {
+		if room -= files[n].live; n > 0 && files[n].live > 0 && room < 0 {
+			break
+		}
+	}
+	return n
+}
+
+// eachPointer calls fn for those in the tables from a stored key on, until that returns false or it has passed
+// a piece's worth of entries. It returns the key to go on from, or nil at the end.
+func (e *Engine) eachPointer(from, end []byte, fn func(stored []byte, p valuefile.Pointer) (more bool)) (next []byte, err error) {
+	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
+	if err != nil {
+		return nil, err
+	}
+	ok := it.First()
+	for steps, more := e.opts.MemTableBytes/16, true; ok && more && steps > 0; ok, steps = it.Next(), steps-1 {
+		if p, ok := pointerIn(it.Key(), it.Value()); ok {
+			more = fn(it.Key(), p)
+		}
+	}
+	if ok {
+		next = bytes.Clone(it.Key())
+	}
+	return next, cmp.Or(it.Close(), e.err())
+}
+
+// tally may count pointers that are deleted while it runs, but misses none.
+func (e *Engine) tally(ctx context.Context) (files []*usage, err error) {
+	byNumber := map[uint32]*usage{}
+	e.flusher.mu.Lock() // or a file might be in use ahead of its pointers
+	for _, info := range e.values.InUse() {
+		files = append(files, &usage{Info: info})
+		byNumber[info.Number] = files[len(files)-1]
+	}
+	e.flusher.mu.Unlock()
+	for from := []byte{dataPrefix}; from != nil; {
+		from, err = e.eachPointer(from, []byte{dataPrefix + 1}, func(stored []byte, p valuefile.Pointer) bool {
+			if f := byNumber[p.File]; f != nil {
+				if f.live == 0 {
+					f.first = bytes.Clone(stored)
+				}
+				f.live, f.last = f.live+p.RecordBytes(), append(f.last[:0], stored...)
+			}
+			return true
+		})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// emptyPiece moves the next live values of the round's files, and retires those that it has passed the last of.
+func (e *Engine) emptyPiece(ctx context.Context) (err error) {
+	g, p := &e.gathering, &piece{e: e, copies: e.values.NewWriter()}
+	defer p.discard()
+	byNumber, first, last := map[uint32]*usage{}, g.chosen[0].first, g.chosen[0].last
+	for _, f := range g.chosen[:g.round] {
+		byNumber[f.Number], first, last = f, lesser(first, f.first), greater(last, f.last)
+	}
+	var next []byte
+	if last != nil {
+		next, err = p.copyFrom(first, append(bytes.Clone(last), 0), byNumber)
+	}
+	passed := func(f *usage) bool {
+		return byNumber[f.Number] != nil && (next == nil || bytes.Compare(f.last, next) < 0)
+	}
+	var freed int64
+	for _, f := range g.chosen[:g.round] {
+		if passed(f) {
+			p.emptied, freed = append(p.emptied, f.Info), freed+f.dead()
+		}
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	} else if err := p.commit(); err != nil {
+		return err
+	}
+	g.chosen, g.round = slices.DeleteFunc(g.chosen, passed), g.round-len(p.emptied)
+	for _, f := range g.chosen[:g.round] {
+		f.first = greater(f.first, next)
+	}
+	g.dead.Add(-freed)
+	return nil
+}
+
+// A piece is the copies that one ingest puts in use.
+type piece struct {
+	e *Engine
+	// copies is nil once the tables may point to them.
+	copies *valuefile.Writer
+	// Each of moves has a stored key, and its pointer before and after.
+	moves   buffer.Changes
+	emptied []valuefile.Info
+	paths   []string
+}
+
+func (p *piece) copyFrom(from, end []byte, files map[uint32]*usage) (next []byte, err error) {
+	r := p.e.values.NewReader() // it needs no hold, since nobody else retires files
+	defer r.Close()
+	var pointers []byte
+	left := p.e.opts.valueFileBytes()
+	next, failure := p.e.eachPointer(from, end, func(stored []byte, old valuefile.Pointer) bool {
+		if files[old.File] == nil {
+			return true
+		}
+		var value []byte
+		var moved valuefile.Pointer
+		if value, err = r.Stored(stored, old); err == nil {
+			moved, err = p.copies.Copy(stored, value, old)
+		}
+		pointers = moved.Append(old.Append(pointers[:0]))
+		p.moves.Add(buffer.Set, 0, stored, pointers)
+		left -= old.RecordBytes()
+		return err == nil && left > 0
+	})
+	return next, cmp.Or(err, failure)
+}
+
+func (p *piece) commit() error {
+	e := p.e
+	added, err := p.copies.Finish()
+	if err != nil || len(added)+len(p.emptied) == 0 {
+		return err
+	}
+	defer e.lockFlusher()()
+	if err := e.err(); err != nil {
+		return err
+	}
+	defer p.removeTables()
+	if err := errors.Join(p.writePointers(), p.writeList(added)); err != nil {
+		return err
+	}
+	p.copies = nil
+	e.values.Add(added)
+	if err := e.ingest(p.paths, keys.Span{}, e.receipts.unflushed); err != nil {
+		return err
+	}
+	e.values.Retire(p.emptied)
+	e.values.Tidy()
+	return nil
+}
+
+// writePointers makes a table of the moves whose old pointers the tables still have.
+func (p *piece) writePointers() error {
+	if len(p.moves.List) == 0 {
+		return nil
+	}
+	it, err := p.e.db.NewIter(&pebble.IterOptions{UpperBound: []byte{dataPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	table, err := p.createTable()
+	if err != nil {
+		return errors.Join(err, it.Close())
+	}
+	ok := it.SeekGE(p.moves.Key(&p.moves.List[0]))
+	for i := 0; i < len(p.moves.List) && ok && err == nil; i++ {
+		stored, pointers := p.moves.Key(&p.moves.List[i]), p.moves.Value(&p.moves.List[i])
+		old, moved := pointers[:len(pointers)/2], pointers[len(pointers)/2:]
+		if ok = advanceTo(it, stored); ok && bytes.Equal(it.Key(), stored) && bytes.Equal(it.Value(), old) {
+			err = table.Set(stored, moved)
+		}
+	}
+	return errors.Join(err, it.Close(), table.Close())
+}
+
+func (p *piece) writeList(added []valuefile.Info) error {
+	table, err := p.createTable()
+	if err != nil {
+		return err
+	}
+	return errors.Join(listValueFiles(table, added, p.emptied), p.e.writeIngestReceipt(table, p.e.receipts.unflushed), table.Close())
+}
+
+func (p *piece) createTable() (*sstable.Writer, error) {
+	p.paths = append(p.paths, p.e.newTablePath(len(p.paths)))
+	return p.e.createTable(p.paths[len(p.paths)-1])
+}
+
+func (p *piece) removeTables() {
+	for _, path := range p.paths {
+		_ = p.e.disk.Remove(path) // an ingest has, or the next Open tries again
+	}
+}
+
+func (p *piece) discard() {
+	if p.copies != nil {
+		p.copies.Discard()
+	}
+}

@@ -1,0 +1,86 @@
+package valuefile
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/seamkv/seam/internal/storage/enginefs"
+)
+
+// CompressedFrom is the size from which a value is compressed by itself.
+const CompressedFrom = 512
+
+// A Writer writes a series of files. Nobody can read them until they are given to Files.Add.
+type Writer struct {
+	files *Files
+	// written has them all, and the last is open if file is not nil.
+	written    []Info
+	file       vfs.File
+	compressed []byte
+	sum        [sumBytes]byte
+}
+
+// NewWriter returns one that must be finished or discarded.
+func (s *Files) NewWriter() *Writer { return &Writer{files: s} }
+
+// Add writes the value of a key.
+func (w *Writer) Add(key, value []byte, note byte) (Pointer, error) {
+	stored := value
+	if len(value) >= CompressedFrom {
+		if w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], value); len(w.compressed) < len(value)*7/8 {
+			stored = w.compressed
+		}
+	}
+	return w.Copy(key, stored, Pointer{Size: uint32(len(value)), Stored: uint32(len(stored)), Note: note})
+}
+
+// Copy writes what Reader.Stored has returned for a pointer, and returns the pointer to the copy.
+func (w *Writer) Copy(key, stored []byte, p Pointer) (Pointer, error) {
+	if w.file == nil || w.written[len(w.written)-1].Size >= w.files.config.FileBytes {
+		if err := w.nextFile(); err != nil {
+			return p, err
+		}
+	}
+	info := &w.written[len(w.written)-1]
+	p.File, p.Offset = info.Number, uint32(info.Size)
+	info.Size += p.RecordBytes()
+	if _, err := w.file.Write(stored); err != nil {
+		return p, err
+	}
+	_, err := w.file.Write(binary.LittleEndian.AppendUint32(w.sum[:0], sum(info.Salt, p.Offset, key, stored)))
+	return p, err
+}
+
+func (w *Writer) nextFile() error {
+	if _, err := w.Finish(); err != nil {
+		return err
+	}
+	c := &w.files.config
+	info := Info{Number: w.files.lastNumber.Add(1), Run: w.files.run}
+	f, salt, err := enginefs.CreateSealed(c.FS, w.files.path(info), c.EngineID)
+	info.Salt = salt
+	w.written = append(w.written, info)
+	if err == nil { // writing back as it goes keeps the final sync from holding up the Raft log's
+		w.file = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: enginefs.WriteBytes})
+	}
+	return err
+}
+
+// Finish syncs the files, but not their folder.
+func (w *Writer) Finish() (written []Info, err error) {
+	if w.file != nil {
+		err, w.file = w.file.Close(), nil
+	}
+	return w.written, err
+}
+
+// Discard removes the files, to which nothing may point.
+func (w *Writer) Discard() {
+	written, _ := w.Finish() // they are not wanted
+	for _, info := range written {
+		_ = w.files.config.FS.Remove(w.files.path(info)) // the next start tries again
+	}
+	w.written = nil
+}
