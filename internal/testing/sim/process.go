@@ -137,6 +137,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		if c.config.Damage {
 			p.after(parityEvery, otherWork, p.saveParity)
 		}
+		p.startGathering()
 		for loop := range p.store.Loops() {
 			p.Wake(loop)
 		}
