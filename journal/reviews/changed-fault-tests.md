@@ -1870,3 +1870,13 @@ So not every judging test was also run with all the guards in.
 
 A first try at the later leader kept the old one down. The wrong replica was then not caught up within 10 s, with the guard or without, and the range committed nothing.
 That looks like the known issue `dispute-behind-reboot`, but was not traced. To see it, give that test's second case only the step `crash A kill`.
+
+## Values in files of their own
+
+**Awaiting a second reader.** No limit, workload or seed changed. The engine's tests now keep values in value files unless they ask otherwise.
+
+| tests | what changed | why |
+| --- | --- | --- |
+| Those that use `largeValues`, `addBlocks` or `copiesThatBeginAlike`; `TestCorruptTableIsNeverServed`, `TestFlushGoesOnBesideABadPage`, `TestInstallBesideABadPageKeepsTheKeysAroundIt`, `TestFlushedTableDoesNotLieOverWhatItLeaps`, and four tests of the ballast's size | They set `ValuesInTables`. | They aim at an offset in a table, or need tables of some size. So they run on the layout that they had. `values_test.go` has the same harms for value files. |
+| The tests of stale sectors, bad pages, holes, a full disk and space that returns | They run once with each layout. | |
+| The simulator | Every version goes to a value file. Seeds in the upper half of a band also gather. | Its values are too small to leave the tables otherwise. |

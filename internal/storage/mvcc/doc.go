@@ -23,6 +23,8 @@
 // a record of how far the caller's log has been applied: each track goes back to an earlier record, with exactly the
 // changes that came before it (R17). Changes that cannot wait for the flush are made durable in packs (packs.go).
 //
+// The flush puts the larger versions in value files, and pointers to them in the tables (values.go, and package valuefile).
+//
 // # A read
 //
 // A read of one key asks the cache, then the buffers from the newest, and then the tables (get.go). The cache and
@@ -46,4 +48,5 @@
 //
 // Deleting needs room too, since a compaction keeps its inputs until it ends. The type space cuts compactions to fit, holds
 // a ballast for when they do not (space.go, ballast.go), and compacts the spans in which much was deleted (reclaim.go).
+// Dead values are freed by copying the live ones around them (gather.go).
 package mvcc

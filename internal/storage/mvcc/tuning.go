@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
@@ -67,7 +68,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: stallMemTables,
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
-		LBaseMaxBytes:               4 * memTable,
+		LBaseMaxBytes:               2 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
 		BytesPerSync:                enginefs.WriteBytes,
@@ -103,7 +104,11 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	if e.opts.KeepFree > 0 {
 		o.TargetFileSizes[0] = min(o.TargetFileSizes[0], max(e.opts.KeepFree/level0TablesInKeepFree, 32<<10))
 	}
-	o.Levels[0].BlockSize = 8 << 10      // the other levels follow
+	// The other levels follow. A block of keys and pointers shrinks by a fifth, which is not worth the time of each lookup.
+	o.Levels[0].BlockSize = 4 << 10
+	compression := *sstable.SnappyCompression
+	compression.MinReductionPercent = 30
+	o.Levels[0].Compression = func() *sstable.CompressionProfile { return &compression }
 	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs
 	pointread.Prepare(o, timestampIfAny)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
