@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -99,7 +100,7 @@ func TestCorruptTableIsNeverServed(t *testing.T) {
 	check(t, e.db.Compact(t.Context(), lower, upper, false))
 	fill(t, e, "k", 1000, 1)
 	check(t, flush(e))
-	damaged := fmt.Sprintf("db/%s.sst", must(e.db.SSTables(pebble.WithKeyRangeFilter(storedSpan(span("k", "l")))))[0][0].BackingSSTNum)
+	damaged := fmt.Sprintf("db/%s.sst", slices.Concat(must(e.db.SSTables(pebble.WithKeyRangeFilter(storedSpan(span("k", "l")))))...)[0].BackingSSTNum)
 	check(t, e.Close())
 	must(fs.UnsafeGetFileDataBuffer(damaged))[50_000] ^= 1 // past the first block, which any scan loads
 
