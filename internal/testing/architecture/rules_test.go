@@ -2,7 +2,6 @@ package architecture
 
 import (
 	"regexp"
-	"strconv"
 	"testing"
 )
 
@@ -11,17 +10,19 @@ var (
 	citation = regexp.MustCompile(`\bR(\d+)\b`)
 )
 
-func TestRulesAreNamedInOrderAndCitationsExist(t *testing.T) {
+func TestRulesAreNamedOnceAndCitationsExist(t *testing.T) {
 	rules := rule.FindAllStringSubmatch(read(t, "../../../docs/architecture.md"), -1)
-	for i, r := range rules {
-		if r[1] != strconv.Itoa(i+1) {
-			t.Fatalf("R%s stands where R%d should", r[1], i+1)
+	named := map[string]bool{} // a later rule stands with its subject, so the numbers are in no order
+	for _, r := range rules {
+		if named[r[1]] {
+			t.Errorf("two rules are named R%s", r[1])
 		}
+		named[r[1]] = true
 	}
 	for _, f := range sources(t) {
 		for _, comment := range f.Comments {
 			for _, cited := range citation.FindAllStringSubmatch(comment.Text(), -1) {
-				if n, _ := strconv.Atoi(cited[1]); n > len(rules) {
+				if !named[cited[1]] {
 					t.Errorf("%v: there is no rule %s", f.place(comment), cited[0])
 				}
 			}
