@@ -6,10 +6,12 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/seamkv/seam/internal/base/hugepage"
 )
 
 const (
-	hugePage = 2 << 20
+	hugePage = hugepage.Size
 	// A smaller heap has no memory to spare for huge pages, and a larger one gains no more.
 	leastHuge, mostHuge = 512 << 20, 4 << 30
 )
@@ -35,21 +37,16 @@ func hugeRegion(bytes uint64) (r region) {
 	block.Grow(size)
 	block.WriteByte(0)
 	start := uintptr(unsafe.Pointer(unsafe.StringData(block.String())))
-	advise(start, uintptr(size), unix.MADV_HUGEPAGE)
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, uintptr(size), unix.MADV_HUGEPAGE) // an old kernel ignores it
 	for page := start + -start%hugePage; page+hugePage <= start+uintptr(size); page += hugePage {
 		r = append(r, page)
 	}
 	return r
 }
 
-// prefault gives a part of the region its memory now. A virtual machine may take 5 ms over a new huge page.
+// prefault gives a part of the region its memory now.
 func (r region) prefault(from, to uint64) {
 	for i := from / hugePage; i < min(to/hugePage+2, uint64(len(r))); i++ {
-		advise(r[i], hugePage, unix.MADV_POPULATE_WRITE)
+		hugepage.Fault(r[i])
 	}
-}
-
-// advise changes no byte, and an old kernel ignores it.
-func advise(start, size, advice uintptr) {
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, size, advice)
 }

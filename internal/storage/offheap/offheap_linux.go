@@ -9,12 +9,14 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/seamkv/seam/internal/base/hugepage"
 )
 
 // minOffHeap is the smallest table that is worth a mapping of its own.
 const minOffHeap = 1 << 20
 
-const hugePage = 2 << 20
+const hugePage = hugepage.Size
 
 // Make allocates a table of a type without pointers, which is valid as long
 // as owner is reachable. A large one stays off the Go heap, where the collector
@@ -46,7 +48,10 @@ func MakeHuge[T any](table []T) {
 // PrefaultHuge is Prefault with huge pages, for a part of a table that is not yet
 // in use. Whoever touched one while it was being made would wait for all of it.
 func PrefaultHuge[T any](table []T) {
-	advise(table, hugePage, unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE)
+	for page := range slices.Chunk(wholePages(table, hugePage), hugePage) {
+		_ = unix.Madvise(page, unix.MADV_HUGEPAGE)
+		hugepage.Fault(uintptr(unsafe.Pointer(&page[0])))
+	}
 	Prefault(table)
 }
 
@@ -54,13 +59,15 @@ func PrefaultHuge[T any](table []T) {
 func Release[T any](table []T) { advise(table, os.Getpagesize(), unix.MADV_DONTNEED) }
 
 // advise covers the whole pages within a table, in steps: one holds up whoever maps memory.
-func advise[T any](table []T, page int, advice ...int) {
+func advise[T any](table []T, page, advice int) {
+	for step := range slices.Chunk(wholePages(table, page), max(page, 256<<10)) {
+		_ = unix.Madvise(step, advice)
+	}
+}
+
+func wholePages[T any](table []T, page int) []byte {
 	start := unsafe.Pointer(unsafe.SliceData(table))
 	memory := unsafe.Slice((*byte)(start), len(table)*int(unsafe.Sizeof(*new(T))))
 	memory = memory[min(int(-uintptr(start)%uintptr(page)), len(memory)):]
-	for step := range slices.Chunk(memory[:len(memory)/page*page], max(page, 256<<10)) {
-		for _, a := range advice {
-			_ = unix.Madvise(step, a)
-		}
-	}
+	return memory[:len(memory)/page*page]
 }
