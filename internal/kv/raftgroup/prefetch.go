@@ -35,3 +35,15 @@ func (g *Group) PrefetchShared() {
 	prefetch.Value(&g.id)
 	prefetch.Value(&g.log.shared)
 }
+
+// CommitDepth is how many calls of PrefetchCommit, with depths from 0 up, fetch what SaveCommit uses.
+const CommitDepth = 2
+
+// PrefetchCommit fetches what is so many pointers away from the log.
+func (l *Log) PrefetchCommit(depth int) {
+	if depth == 0 {
+		prefetch.Value(l)
+	} else if l.open {
+		prefetch.Value(l.entries)
+	}
+}
