@@ -1880,3 +1880,14 @@ That looks like the known issue `dispute-behind-reboot`, but was not traced. To 
 | Those that use `largeValues`, `addBlocks` or `copiesThatBeginAlike`; `TestCorruptTableIsNeverServed`, `TestFlushGoesOnBesideABadPage`, `TestInstallBesideABadPageKeepsTheKeysAroundIt`, `TestFlushedTableDoesNotLieOverWhatItLeaps`, and four tests of the ballast's size | They set `ValuesInTables`. | They aim at an offset in a table, or need tables of some size. So they run on the layout that they had. `values_test.go` has the same harms for value files. |
 | The tests of stale sectors, bad pages, holes, a full disk and space that returns | They run once with each layout. | |
 | The simulator | Every version goes to a value file. Seeds in the upper half of a band also gather. | Its values are too small to leave the tables otherwise. |
+
+## One sync for a write
+
+**Awaiting a second reader.** No existing case changed its limits, workload or seed.
+
+| tests | what changed | why |
+| --- | --- | --- |
+| `TestCrashAtEveryFileOperation`, `TestFilesStayWithinMaxBytes` | Each body is now a function, which a new test also runs with copies. | The old ones still cover format 6. |
+| The mutant `every-log-marks` | It takes out the same call, under its new name. | |
+
+The other tests of marks, `TestFailedMarkAcknowledgesNothing` among them, are as they were, and so meet only frames with marks. `copy_test.go` has their counterparts for copies.

@@ -54,7 +54,7 @@ func (s *opening) establishIdentity(identity *wire.Identity, syncCounterOf func(
 	}
 	held := s.env.Log.Sequence()
 	resumes := !unproven && incarnation == identity.Incarnation && held >= sequence
-	if s.mendedEnd != nil && incarnation != 0 { // the sync counter shows that no power was lost
+	if s.mendedEnd != nil && incarnation != 0 && held <= sequence { // the sync counter shows that no power was lost, and that the last sync ended
 		s.noteDamage(s.mendedEnd)
 	} else if s.mendedEnd != nil {
 		s.env.Logger.Warn("the end of the log was torn, and nothing is lost", "err", s.mendedEnd)

@@ -3,10 +3,14 @@ package store
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 const lastWrite = "the last payment"
@@ -55,6 +59,36 @@ func TestBadLastPageOfEveryLogLosesNoWrite(t *testing.T) {
 		clear(fromLastWrite(worse))
 		if err := c.tryToOpen(worse); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("without its parity, store %d gave %v", i, err)
+		}
+	}
+}
+
+// At version 4 the write has a copy, and no mark.
+func TestBadEndOfEveryLogWithCopiesLosesNoWrite(t *testing.T) {
+	c := bootstrapStepped(t)
+	for _, s := range c.stores {
+		s.env.Versions = storeenv.Versions{Newest: version.Four, Cluster: func() version.Version { return version.Four }}
+	}
+	c.replicate()
+	c.run(2 * time.Second)
+	c.ask(put("a", "the first of a segment is marked"))
+	_, disks := c.cutPowerAfterAWrite()
+	for i, disk := range disks {
+		worse := copyOf(t, disk, "store")
+		clear(fromLastWrite(disk)[:4096])
+		if err := c.tryToOpen(disk); err != nil || fromLastWrite(disk) == nil {
+			t.Errorf("store %d has lost the write: %v", i, err)
+		}
+		names, _ := worse.List("store/log")
+		for _, name := range names {
+			content, _ := worse.(*vfs.MemFS).UnsafeGetFileDataBuffer("store/log/" + name)
+			if at := bytes.Index(content, []byte(lastWrite)); at >= 0 {
+				clear(content[at:])
+				clear(content[4<<10 : 20<<10]) // both shelves
+			}
+		}
+		if err := c.tryToOpen(worse); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "copy") {
+			t.Errorf("without its copies, store %d gave %v", i, err)
 		}
 	}
 }

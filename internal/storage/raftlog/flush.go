@@ -104,13 +104,9 @@ func (l *Log) flushOnce() error {
 		l.enqueueLocked(appendUvarints(buf[:0], kindStamp, stamp.Store, stamp.Step))
 	}
 	var s *segment
+	var copied bool
 	if len(l.queued.bytes) > 0 {
-		if l.mark.file != nil {
-			l.enqueueLocked(markedFiller)
-		}
-		if s = l.segmentFor(l.queued); l.opts.Alone != nil && l.opts.Alone() {
-			l.fillPageLocked(s)
-		}
+		s, copied = l.closeFrameLocked()
 	}
 	l.queued, l.flushing = l.flushing, l.queued
 	f := l.flushing
@@ -120,12 +116,14 @@ func (l *Log) flushOnce() error {
 	if s != nil {
 		sequence := l.sequence.Load() + 1
 		seal(f.bytes, s.number, f.position, sequence)
-		offset := int64(f.position - s.start)
+		l.mark.tail.add(s.number, unpadded)
+		offset := s.offset(f.position)
 		f.bytes = padToPage(f.bytes, offset)
-		err := s.write(f.bytes, offset)
-		if err == nil {
-			l.mark.tail.add(s.number, unpadded)
-			err = l.writeMark(sequence)
+		var err error
+		if copied {
+			err = s.writeTwice(f.bytes, offset, l.copier.lay(s, unpadded, sequence, &l.mark.tail), sequence)
+		} else if err = s.write(f.bytes, offset); err == nil {
+			err = l.vouch(sequence)
 		}
 		if err != nil {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
@@ -152,6 +150,26 @@ func (l *Log) flushOnce() error {
 	return nil
 }
 
+// closeFrameLocked ends the queued frame. It returns the frame's segment, and whether a copy will do in place of a mark.
+func (l *Log) closeFrameLocked() (s *segment, copied bool) {
+	if l.mark.file != nil {
+		l.enqueueLocked(markedFiller)
+	}
+	s = l.segmentFor(l.queued)
+	alone := l.opts.Alone != nil && l.opts.Alone()
+	announce := s.cleared && !s.grown && !alone
+	if announce {
+		copy(l.queued.bytes[len(l.queued.bytes)-len(copiedFiller):], copiedFiller)
+	} else if alone {
+		l.fillPageLocked(s)
+	}
+	copied = announce && l.copier.announced == s && copyBytes(len(l.queued.bytes)) <= s.shelfBytes()
+	if l.copier.announced = nil; announce {
+		l.copier.announced = s
+	}
+	return s, copied
+}
+
 // padToPage extends b with zeros to the end of its last page. Writing only a
 // part of a page that is not cached would make the kernel read it first.
 func padToPage(b []byte, offset int64) []byte {
@@ -165,10 +183,10 @@ func pageEnd(offset int64) int64 { return (offset + pageBytes - 1) / pageBytes *
 // instead: a slower sync, but far quicker than creating a file.
 func (l *Log) segmentFor(f frame) *segment {
 	s := l.segments[len(l.segments)-1]
-	used, n := int64(f.position-s.start), int64(len(f.bytes))
+	used, n := s.offset(f.position), int64(len(f.bytes))
 	full := used+n > s.size && s.nearlyFull(f.position)
-	if len(l.spares) > 0 && (full || l.retire) {
-		s, used = l.spares[0], 0
+	if len(l.spares) > 0 && (full || l.retire || !s.cleared && l.spares[0].cleared) {
+		s, used = l.spares[0], l.spares[0].base()
 		s.start, s.grown = f.position, false
 		l.segments = append(l.segments, s)
 		l.spares = slices.Delete(l.spares, 0, 1)

@@ -35,14 +35,18 @@ type header struct {
 
 // seal fills in the header at the front of a frame's bytes.
 func seal(frame []byte, segment, position, sequence uint64) {
+	header{position, sequence, uint64(len(frame) - headerBytes), formatVersion, checksum(frame[headerBytes:])}.put(frame, segment)
+}
+
+func (h header) put(b []byte, segment uint64) {
 	le := binary.LittleEndian
-	le.PutUint64(frame, segment)
-	le.PutUint64(frame[8:], position)
-	le.PutUint64(frame[16:], sequence)
-	le.PutUint64(frame[24:], uint64(len(frame)-headerBytes))
-	le.PutUint32(frame[32:], formatVersion)
-	le.PutUint32(frame[36:], checksum(frame[headerBytes:]))
-	le.PutUint32(frame[40:], checksum(frame[:40]))
+	le.PutUint64(b, segment)
+	le.PutUint64(b[8:], h.position)
+	le.PutUint64(b[16:], h.sequence)
+	le.PutUint64(b[24:], h.length)
+	le.PutUint32(b[32:], h.version)
+	le.PutUint32(b[36:], h.checksum)
+	le.PutUint32(b[40:], checksum(b[:40]))
 }
 
 // parseHeader reads the header at the front of b, if a sound one of this

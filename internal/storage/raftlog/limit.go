@@ -63,7 +63,7 @@ func (l *Log) room() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	last := len(l.segments) - 1
-	return l.part(ownLimit) - totalSize(l.segments[:last]) - int64(l.end.Load()-l.segments[last].start)
+	return l.part(ownLimit) - totalSize(l.segments[:last]) - l.segments[last].offset(l.end.Load())
 }
 
 func (l *Log) allow(bytes int64) {

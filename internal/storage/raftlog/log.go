@@ -65,7 +65,10 @@ type Options struct {
 	Alone func() bool
 	// MarkPath, if it is set, is the file in which each frame is marked as durable (mark.go).
 	MarkPath string
-	Logger   *slog.Logger
+	// MayCopy, if it is set, reports whether new files may have format 7, in which a frame takes one sync (copy.go).
+	// Once it has said so, it is not asked again.
+	MayCopy func() bool
+	Logger  *slog.Logger
 	// Parity, if it is set, follows the segments, and makes up for one bad page in each (mend.go).
 	// Mended is told of each such page, which is written anew, and whether the next frame would have been
 	// written to it too. Open needs both or neither.
@@ -94,6 +97,8 @@ type Log struct {
 	sequence  atomic.Uint64
 	recovered Stamp
 	unmarked  bool
+	// proving is set if nothing may be written.
+	proving bool
 	// end is the position after the last queued byte. It changes under mu.
 	end atomic.Uint64
 	// live is roughly how many bytes it would take to write all ranges afresh.
@@ -119,6 +124,7 @@ type Log struct {
 	flushMu sync.Mutex
 	failure error
 	mark    mark
+	copier  copier
 
 	maintainMu sync.Mutex
 	nextNumber uint64
@@ -232,6 +238,9 @@ func (l *Log) Maintain() error {
 	defer l.maintainMu.Unlock()
 	l.demand.observe(l.end.Load())
 	l.noteNeed()
+	if err := l.trail(); err != nil {
+		return err
+	}
 	freed, err := l.compact()
 	if err != nil {
 		return fmt.Errorf("compacting raft log: %w", err)

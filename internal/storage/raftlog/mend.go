@@ -7,23 +7,51 @@ import (
 	"github.com/seamkv/seam/internal/storage/logparity"
 )
 
-// mend rebuilds the bad page that stops a segment's frames short of what its parity covers, and reports whether there was one.
-// The first sound bytes of content are whole frames, and no parity may overrule those.
-func (l *Log) mend(s *segment, content []byte, sound int) (bool, error) {
+// mend rebuilds what stops a segment's frames short of what its parity or its copies cover, and reports whether there was anything.
+// content is from the first frame on. Its first sound bytes are whole frames, and nothing may overrule those.
+func (l *Log) mend(s *segment, shelves []*shelf, content []byte, sound int) (bool, error) {
 	patch, err := patchByRecord(l.opts.Parity.Load(l.segmentPath(s.number)), content, sound)
 	if patch == nil && l.opts.Parity != nil && l.mark.tail.segment == s.number {
 		patch = l.mark.tail.patch(content, sound)
+	}
+	for _, h := range shelves {
+		if patch == nil {
+			patch = h.patch(s.number, content, sound)
+		}
 	}
 	if patch == nil {
 		return false, err
 	}
 	copy(content[patch.Offset:], patch.Bytes)
-	if l.opts.Mended == nil {
+	if l.proving {
 		return true, nil
 	}
-	atEnd := s.number == l.mark.tail.segment && int(patch.Offset)/pageBytes == l.mark.tail.size/pageBytes
-	l.opts.Mended(corrupt("segment %016x had a bad page at %d, which its parity has made up for", s.number, patch.Offset), atEnd)
-	return true, s.write(patch.Bytes, patch.Offset)
+	if l.opts.Mended != nil {
+		l.opts.Mended(corrupt("segment %016x had a bad page at %d, which its parity has made up for", s.number, s.base()+patch.Offset), l.atEnd(s, shelves, patch))
+	}
+	return true, s.write(patch.Bytes, s.base()+patch.Offset)
+}
+
+// atEnd reports whether the write that a crash cut short may have touched a patch's first page.
+func (l *Log) atEnd(s *segment, shelves []*shelf, patch *logparity.Patch) bool {
+	if s.number != l.mark.tail.segment {
+		return false
+	}
+	from := l.mark.tail.size
+	for _, h := range shelves {
+		from = max(from, h.latest.offset)
+	}
+	return int(patch.Offset)/pageBytes >= from/pageBytes
+}
+
+// patch is the copied frame, if that is the first bad one, or else one page by the copy's parity.
+func (h *shelf) patch(segment uint64, content []byte, sound int) *logparity.Patch {
+	if frame := h.frame(segment, content[:sound]); frame != nil && len(frame) <= len(content)-sound {
+		return &logparity.Patch{Offset: int64(sound), Bytes: frame}
+	} else if t := h.tail(segment); t != nil {
+		return t.patch(content, sound)
+	}
+	return nil
 }
 
 func patchByRecord(record *logparity.Record, content []byte, sound int) (*logparity.Patch, error) {

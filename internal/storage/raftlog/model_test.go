@@ -104,6 +104,11 @@ type model struct {
 	sawReuse         bool
 	// alone has most frames marked.
 	alone bool
+	// copying has most frames copied, and cut is the disk as a power cut left it just before a sync.
+	copying       bool
+	cut           *vfs.MemFS
+	afterCut      world
+	sequenceAtCut uint64
 }
 
 const (
@@ -117,6 +122,9 @@ func (m *model) open() {
 	options := Options{SegmentBytes: 16 << 10, Seed: m.rnd.Uint64(), Synced: func(seq uint64) { m.sequence = seq }}
 	if options.MarkPath = modelMark; m.alone {
 		options.Alone = func() bool { return m.rnd.IntN(4) > 0 }
+	}
+	if m.copying {
+		options.SegmentBytes, options.MayCopy = leastShelved, func() bool { return true }
 	}
 	var err error
 	if m.log, err = Open(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.hook)), modelDir, options); err != nil {
@@ -134,6 +142,11 @@ func (m *model) hook(op errorfs.Op) error {
 	m.sawReuse = m.sawReuse || op.Kind == errorfs.OpRename && m.background
 	if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 		m.recovered(m.crash())
+	}
+	if m.copying && m.background && m.cut == nil && op.Kind == errorfs.OpFileSyncData && m.rnd.IntN(20) == 0 {
+		m.cut = m.crash()
+		m.afterCut = m.recovered(m.cut.CrashClone(vfs.CrashCloneCfg{}))
+		m.sequenceAtCut = m.sequence
 	}
 	for m.background && m.rnd.IntN(3) == 0 {
 		m.change()
@@ -324,6 +337,12 @@ func (m *model) step() {
 		if err := m.memory.differs(m.log); err != nil {
 			m.t.Fatalf("in memory: %v", err)
 		}
+	case n < 59 && m.copying:
+		if cut := m.cut; cut != nil {
+			m.cut, m.sequence = nil, m.sequenceAtCut
+			m.restart(cut, m.afterCut)
+			must(m.t, m.log.Adopt())
+		}
 	case n < 59:
 		m.crashInFlush()
 	default:
@@ -351,11 +370,17 @@ func (m *model) crashInFlush() {
 
 var seeds = flag.Uint64("seeds", 8, "how many random histories to test")
 
-func TestCrashAtEveryFileOperation(t *testing.T) {
-	for seed := range *seeds {
+func TestCrashAtEveryFileOperation(t *testing.T) { crashAtEveryFileOperation(t, *seeds, false) }
+
+func TestCrashAtEveryFileOperationWithCopies(t *testing.T) {
+	crashAtEveryFileOperation(t, *seeds/4, true)
+}
+
+func crashAtEveryFileOperation(t *testing.T, seeds uint64, copying bool) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1, alone: seed%8 >= 6}
+			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1, alone: seed%8 >= 6, copying: copying}
 			disk := vfs.NewCrashableMem()
 			must(t, disk.MkdirAll(lendingDir, 0o755))
 			m.syncDir(disk, "")

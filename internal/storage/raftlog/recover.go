@@ -21,6 +21,9 @@ type recovery struct {
 	end, sequence uint64
 	last          []byte
 	tail          tail
+	// shelves are those of that frame's segment, and copied is the highest sequence on any.
+	shelves []*shelf
+	copied  uint64
 	// damaged is a segment, since that frame, in which a bad frame is followed
 	// by a sound header.
 	damaged *segment
@@ -58,6 +61,7 @@ func (l *Log) recover() error {
 // RecoveredStamp would. It writes nothing.
 func Prove(fs vfs.FS, dir, markPath string, parity *logparity.Folder) (sequence uint64, stamp Stamp, err error) {
 	l := newLog(fs, dir, Options{MarkPath: markPath, Parity: parity})
+	l.proving = true
 	numbers, err := l.listSegments()
 	if err == nil {
 		_, err = l.readSegments(numbers)
@@ -93,9 +97,18 @@ func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
 		return nil, corrupt("nothing shows where it should end, as %s is damaged or missing", l.opts.MarkPath)
 	case rec.sequence < l.mark.reached():
 		return nil, corrupt("it ends at sync %d, though %s shows that it had reached %d", rec.sequence, l.opts.MarkPath, l.mark.reached())
+	case rec.sequence+1 < rec.copied:
+		return nil, corrupt("it ends at sync %d, though it has a copy from sync %d", rec.sequence, rec.copied)
+	case rec.replay.announced && !rec.nextIsTorn():
+		return nil, corrupt("it ends at sync %d, and the place for the next one's copy is damaged", rec.sequence)
 	}
 	l.sequence.Store(rec.sequence)
 	return rec, rec.replay.install(l)
+}
+
+// nextIsTorn reports whether the copy of the frame after the last was never synced.
+func (rec *recovery) nextIsTorn() bool {
+	return len(rec.shelves) > 0 && rec.shelves[(rec.sequence+1)%2].torn(rec.sequence+1)
 }
 
 // create makes the first segment, with an empty frame. The file gets its name
@@ -129,18 +142,26 @@ func (rec *recovery) read(s *segment) error {
 	if _, err := io.ReadFull(s.file, rec.buf); err != nil {
 		return err
 	}
-	rest, last := rec.buf, []byte(nil)
+	front, content := rec.buf[:min(s.base(), s.size)], rec.buf[min(s.base(), s.size):]
+	if h, ok := parseHeader(front, s.number); ok && h.version != shelvedVersion {
+		return otherFormat(h)
+	}
+	shelves := s.readShelves(front)
+	for _, h := range shelves {
+		rec.copied = max(rec.copied, h.latest.sequence)
+	}
+	rest, last := content, []byte(nil)
 	for {
 		h, ok := parseHeader(rest, s.number)
 		if ok && h.version != formatVersion {
-			return fmt.Errorf("%w: it has version %d, and this Seam reads only %d", ErrOtherFormat, h.version, formatVersion)
+			return otherFormat(h)
 		}
 		var records []byte
 		if ok {
 			records, ok = h.payload(rest)
 		}
 		if !ok {
-			if mended, err := rec.log.mend(s, rec.buf, len(rec.buf)-len(rest)); err != nil {
+			if mended, err := rec.log.mend(s, shelves, content, len(content)-len(rest)); err != nil {
 				return err
 			} else if mended {
 				continue
@@ -161,9 +182,9 @@ func (rec *recovery) read(s *segment) error {
 		rec.end, rec.sequence = h.position+uint64(n), h.sequence
 	}
 	if last != nil {
-		rec.last = append(rec.last[:0], last...)
+		rec.last, rec.shelves = append(rec.last[:0], last...), shelves
 		s.parity = rec.log.follow(s)
-		frames := rec.buf[:len(rec.buf)-len(rest)]
+		frames := content[:len(content)-len(rest)]
 		s.parity.Add(frames)
 		rec.tail.add(s.number, frames)
 	}
@@ -171,6 +192,10 @@ func (rec *recovery) read(s *segment) error {
 		rec.damaged = s
 	}
 	return nil
+}
+
+func otherFormat(h header) error {
+	return fmt.Errorf("%w: it has version %d, and this Seam reads only %d and %d", ErrOtherFormat, h.version, formatVersion, shelvedVersion)
 }
 
 // begin notes a segment's first frame. A gap before it is no error yet: a crash
@@ -201,7 +226,7 @@ func (l *Log) settle(rec *recovery) (err error) {
 	if l.mark.sequence > 0 && rec.sequence == l.mark.sequence { // it is known to be synced, so is not put at risk
 		rec.last = nil
 	}
-	end := int64(rec.end - s.start)
+	end := s.offset(rec.end)
 	blank := make([]byte, min(headerBytes, s.size-end)) // a full disk would not let the file grow
 	if b := append(rec.last, blank...); len(b) > 0 {
 		if err := s.write(b, end-int64(len(rec.last))); err != nil {

@@ -17,6 +17,8 @@ type replay struct {
 	stamp  Stamp
 	// marked is set if the last frame was written beside a file of marks.
 	marked bool
+	// announced is set if it says that the next may have a copy and no mark.
+	announced bool
 	// forgetting, if it is set, is called before a reset or a drop takes a range's entries.
 	forgetting func(id uint64)
 }
@@ -42,7 +44,7 @@ func newReplay() *replay { return &replay{ranges: map[uint64]*history{}} }
 func (p *replay) apply(records []byte, position uint64) error {
 	d := decoder{rest: records}
 	end := position + uint64(len(records))
-	for p.marked = false; len(d.rest) > 0; {
+	for p.marked, p.announced = false, false; len(d.rest) > 0; {
 		at := end - uint64(len(d.rest))
 		switch kind := d.uvarint(); kind {
 		case kindState, kindReset:
@@ -64,7 +66,8 @@ func (p *replay) apply(records []byte, position uint64) error {
 		case kindStamp:
 			p.stamp = Stamp{d.uvarint(), d.uvarint()}
 		case kindFiller:
-			p.marked, d.rest = bytes.HasPrefix(d.rest, markedFiller[1:]), nil
+			p.announced = bytes.HasPrefix(d.rest, copiedFiller[1:])
+			p.marked, d.rest = p.announced || bytes.HasPrefix(d.rest, markedFiller[1:]), nil
 		default:
 			d.bad = true
 		}

@@ -60,14 +60,24 @@ func TestUnreleasedFollowsEveryWayThatEntriesGo(t *testing.T) {
 
 // Each range is busy for a while and then idle, and truncates only when it must, as while a follower is away.
 func TestFilesStayWithinMaxBytes(t *testing.T) {
-	const limit = 4 << 20
-	l, err := Open(vfs.NewMem(), "log", Options{SegmentBytes: limit / 16, MaxBytes: limit})
+	checkFilesStayWithin(t, 4<<20, Options{})
+}
+
+func TestFilesWithShelvesStayWithinMaxBytes(t *testing.T) {
+	for _, limit := range []int64{1 << 20, 4 << 20} {
+		checkFilesStayWithin(t, limit, Options{MarkPath: "mark", MayCopy: func() bool { return true }})
+	}
+}
+
+func checkFilesStayWithin(t *testing.T, limit int64, opts Options) {
+	opts.SegmentBytes, opts.MaxBytes = limit/16, limit
+	l, err := Open(vfs.NewMem(), "log", opts)
 	must(t, err)
 	defer l.Close()
 	for round := range uint64(300) {
 		id := 1 + round/4
 		for range 20 {
-			add(t, l, id, 4<<10)
+			add(t, l, id, int(limit>>10))
 		}
 		if l.LiveBytes() > limit/2 {
 			l.Range(id).Truncate(math.MaxUint64)

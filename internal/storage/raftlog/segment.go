@@ -23,7 +23,7 @@ const (
 )
 
 // segment is one file. It holds the stream from start to the next segment's
-// start, and after that zeros or frames from the file's earlier use.
+// start, after any shelves (copy.go), and then zeros or frames from the file's earlier use.
 type segment struct {
 	number uint64
 	file   vfs.File
@@ -31,12 +31,17 @@ type segment struct {
 	start uint64
 	size  int64
 	grown bool
+	// cleared is set if its shelves were readied since Open. Any others may hold part of a frame that was given up.
+	cleared bool
 	// parity changes under Log.flushMu.
 	parity *logparity.File
 }
 
+// offset is where in the file a position lies.
+func (s *segment) offset(position uint64) int64 { return s.base() + int64(position-s.start) }
+
 // nearlyFull reports whether little of the file is left after a position.
-func (s *segment) nearlyFull(position uint64) bool { return int64(position-s.start) >= s.size/4*3 }
+func (s *segment) nearlyFull(position uint64) bool { return s.offset(position) >= s.size/4*3 }
 
 func totalSize(segments []*segment) (size int64) {
 	for _, s := range segments {
@@ -153,7 +158,7 @@ func (l *Log) readAt(b []byte, position uint64, wait bool) error {
 		return corrupt("position %d has been freed", position)
 	}
 	s := l.segments[after-1]
-	offset := int64(position - s.start)
+	offset := s.offset(position)
 	l.mu.Unlock()
 
 	switch err := s.read(b, offset, wait); {

@@ -132,16 +132,14 @@ func (l *Log) recycle(segments []*segment) (err error) {
 	}
 	for _, s := range segments {
 		old := s.number
-		s.number = l.nextNumber
-		l.nextNumber++
+		s.number, s.cleared = l.numberFor(s.size), false
 		err = errors.Join(err, l.fs.Rename(l.segmentPath(old), l.segmentPath(s.number)))
 	}
 	return l.offer(err, segments...)
 }
 
 func (l *Log) addSpare(size int64) error {
-	s := &segment{number: l.nextNumber, size: size}
-	l.nextNumber++
+	s := &segment{number: l.numberFor(size), size: size}
 	var err error
 	if s.file, err = l.fs.OpenReadWrite(l.segmentPath(s.number), writeCategory); err != nil {
 		return err
@@ -173,6 +171,9 @@ func (s *segment) fill() error {
 func (l *Log) offer(err error, segments ...*segment) error {
 	if err == nil {
 		err = l.dir.Sync()
+	}
+	for i := 0; err == nil && i < len(segments); i++ {
+		err = segments[i].clearShelves()
 	}
 	if err != nil {
 		for _, s := range segments {

@@ -46,7 +46,7 @@ func (s *Stretch) Each(from uint64, visit func(index uint64, entry []byte) bool)
 			open, file = in, next
 		}
 		d := decoder{rest: make([]byte, w.size)}
-		if _, err := file.ReadAt(d.rest, int64(w.position-in.start)); err != nil && err != io.EOF {
+		if _, err := file.ReadAt(d.rest, in.offset(w.position)); err != nil && err != io.EOF {
 			return errors.Join(err, file.Close())
 		}
 		if checksum(d.rest) == w.checksum && !visit(w.index, d.bytes()) {
@@ -75,7 +75,7 @@ func ReadStretches(disk vfs.FS, dir string) (map[uint64][]*Stretch, error) {
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, err
 		}
-		g.read(number, content)
+		g.read(number, content[min((&segment{number: number}).base(), int64(len(content))):])
 	}
 	g.restart()
 	return g.found, nil

@@ -43,7 +43,7 @@ func count(pages []page, kinds ...page) (n int) {
 
 func bad(pages []page) int { return len(pages) - count(pages, written) }
 
-// marked is today's design. The extra pages are the mark's head, which is within one sector, and its parity.
+// marked is the design with two syncs. The extra pages are the mark's head, which is within one sector, and its parity.
 var marked = design{
 	extra:    func(int) int { return 2 },
 	twoSyncs: true,
@@ -118,6 +118,25 @@ func withCopy(without guard) design {
 				v = refuse
 			}
 			return v
+		},
+	}
+}
+
+// shelved is what Seam does (raftlog/copy.go). Only the copy has stamps, and it ends in a page of parity.
+func shelved(without guard) design {
+	return design{
+		extra: func(framePages int) int { return framePages + 1 },
+		judge: func(frame, twin []page) verdict {
+			if bad(frame) == 0 || bad(twin) <= 1 && (without != rebuildFirst || !proves(twin, "")) {
+				return keep
+			}
+			if count(twin, written, mixed) == 0 {
+				twin = twin[:2]
+			}
+			if proves(twin, without) {
+				return drop
+			}
+			return refuse
 		},
 	}
 }

@@ -63,9 +63,10 @@ func (d design) lostWrites(frame, extra []page) (n int) {
 }
 
 var (
-	today      = findings{garbledToRefuse: never, badToLose: 2, garbledToHide: never, badToHide: 2, lostWritesToHide: 2}
-	parityWant = findings{garbledToRefuse: 2, badToLose: 2, garbledToHide: never, badToHide: 2, lostWritesToHide: 1}
-	copyWant   = findings{garbledToRefuse: 2, badToLose: 2, garbledToHide: never, badToHide: 2, lostWritesToHide: 2}
+	today       = findings{garbledToRefuse: never, badToLose: 2, garbledToHide: never, badToHide: 2, lostWritesToHide: 2}
+	parityWant  = findings{garbledToRefuse: 2, badToLose: 2, garbledToHide: never, badToHide: 2, lostWritesToHide: 1}
+	shelvedWant = findings{garbledToRefuse: 2, badToLose: 3, garbledToHide: never, badToHide: 3, lostWritesToHide: 2}
+	copyWant    = findings{garbledToRefuse: 2, badToLose: 2, garbledToHide: never, badToHide: 2, lostWritesToHide: 2}
 )
 
 func TestWhatEachDesignWithstands(t *testing.T) {
@@ -73,7 +74,7 @@ func TestWhatEachDesignWithstands(t *testing.T) {
 		name string
 		design
 		want findings
-	}{{"two syncs", marked, today}, {"parity", withParity(""), parityWant}, {"copy", withCopy(""), copyWant}} {
+	}{{"two syncs", marked, today}, {"parity", withParity(""), parityWant}, {"copy", withCopy(""), copyWant}, {"shelved", shelved(""), shelvedWant}} {
 		got, states := c.search()
 		if t.Log(c.name, states, "states"); got != c.want {
 			t.Errorf("%s: found %+v, want %+v", c.name, got, c.want)
@@ -95,6 +96,9 @@ func TestEachGuardIsNeeded(t *testing.T) {
 			}
 			if got, _ := withCopy(g).search(); !got.weakerThan(copyWant) {
 				t.Errorf("the copy is no weaker without it: %+v", got)
+			}
+			if got, _ := shelved(g).search(); !got.weakerThan(shelvedWant) {
+				t.Errorf("the shelved copy is no weaker without it: %+v", got)
 			}
 		})
 	}
