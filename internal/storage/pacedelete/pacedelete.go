@@ -17,8 +17,6 @@ const (
 	// stepBytes are freed at a time, with a rest between.
 	stepBytes = 1 << 20
 	rest      = 2 * time.Millisecond
-	// cutBytes divide a step. A file system with no journal tells the disk of each cut at once, and syncs get in between.
-	cutBytes = 128 << 10
 	// closeTimeout is how long the file's last reader is given to close it.
 	closeTimeout = 3 * time.Second
 	// maxBacklog is the most space that may be waiting. Beyond it, or with the
@@ -105,12 +103,7 @@ func (d doomed) shrink() {
 		}
 		time.Sleep(closeTimeout / 100)
 	}
-	for freed := int64(cutBytes); freed < d.size && d.Truncate(d.size-freed) == nil; freed += cutBytes {
-		if freed%stepBytes == 0 {
-			if d.Sync() != nil {
-				return
-			}
-			time.Sleep(rest)
-		}
+	for size := d.size - stepBytes; size > 0 && d.Truncate(size) == nil && d.Sync() == nil; size -= stepBytes {
+		time.Sleep(rest)
 	}
 }
