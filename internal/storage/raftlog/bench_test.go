@@ -159,3 +159,19 @@ func BenchmarkReadReleased(b *testing.B) {
 		must(b, err)
 	}
 }
+
+// BenchmarkCatchUp reads as a leader does for a follower that was away: each entry is in another frame.
+func BenchmarkCatchUp(b *testing.B) {
+	const entries = 2000
+	l := open(b, vfs.Default, b.TempDir(), 0)
+	defer l.Close()
+	for range entries {
+		add(b, l, 1, 200)
+		add(b, l, 2, 20<<10)
+	}
+	for next := uint64(1); b.Loop(); next = (next + 10) % entries {
+		_, _, err := l.Range(1).TryEntries(nil, next, next+10, math.MaxUint64)
+		must(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/10, "ns/entry")
+}

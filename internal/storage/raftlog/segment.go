@@ -9,6 +9,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,6 +34,8 @@ type segment struct {
 	grown bool
 	// cleared is set if its shelves were readied since Open. Any others may hold part of a frame that was given up.
 	cleared bool
+	// cold is set once a read has missed the kernel's cache. Later ones ask first, which is a second system call.
+	cold atomic.Bool
 	// parity changes under Log.flushMu.
 	parity *logparity.File
 }
@@ -82,7 +85,13 @@ func (s *segment) read(b []byte, offset int64, wait bool) error {
 		if n, err := s.file.ReadAt(b, offset); n < len(b) {
 			return err
 		}
-	} else if cached, err := pagecache.Read(s.file, b, offset, false); err != nil || !cached {
+		return nil
+	}
+	if !s.cold.Load() && pagecache.ReadOrBegin(s.file, b, offset) {
+		return nil
+	}
+	s.cold.Store(true)
+	if cached, err := pagecache.Read(s.file, b, offset, false); err != nil || !cached {
 		return cmp.Or(err, errWouldWait)
 	}
 	return nil

@@ -133,6 +133,7 @@ func (l *Log) recycle(segments []*segment) (err error) {
 	for _, s := range segments {
 		old := s.number
 		s.number, s.cleared = l.numberFor(s.size), false
+		s.cold.Store(false)
 		err = errors.Join(err, l.fs.Rename(l.segmentPath(old), l.segmentPath(s.number)))
 	}
 	return l.offer(err, segments...)
