@@ -151,6 +151,28 @@ func TestBusyLogKeepsTheFilesThatABurstOfTruncationFrees(t *testing.T) {
 	}
 }
 
+func TestBusyLogKeepsItsSparesThroughARestart(t *testing.T) {
+	const segmentBytes = 256 << 10
+	disk := vfs.NewMem()
+	l := open(t, disk, "log", segmentBytes)
+	for range 10 {
+		for range 32 {
+			add(t, l, 1, segmentBytes/8)
+		}
+		must(t, l.Maintain())
+	}
+	had := totalSize(l.spares)
+	must(t, l.Close())
+	l = open(t, disk, "log", segmentBytes)
+	defer l.Close()
+	for range 3 {
+		if have := totalSize(l.spares); have != had || have == 0 {
+			t.Fatalf("it has %d bytes of spares, and had %d", have, had)
+		}
+		must(t, l.Maintain())
+	}
+}
+
 // A late Maintain sees much demand. If it filled spares for it all, the next would be later still.
 func TestLateMaintainDoesBoundedWork(t *testing.T) {
 	const segmentBytes = 1 << 20

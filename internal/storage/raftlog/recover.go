@@ -208,15 +208,11 @@ func (rec *recovery) begin(s *segment, position uint64) {
 	rec.chain = append(rec.chain, s)
 }
 
-// settle makes what was recovered durable, and deletes the other files.
-func (l *Log) settle(rec *recovery) (err error) {
-	for _, s := range l.segments {
-		if !slices.Contains(rec.chain, s) {
-			err = errors.Join(err, l.remove(s))
-		}
-	}
+// settle makes what was recovered durable, and renames or deletes the other files.
+func (l *Log) settle(rec *recovery) error {
+	others := slices.DeleteFunc(l.segments, func(s *segment) bool { return slices.Contains(rec.chain, s) })
 	l.segments = rec.chain
-	if err != nil {
+	if err := l.inherit(others); err != nil {
 		return err
 	}
 	// Only the last frame can have missed its sync. It is written again because

@@ -88,9 +88,32 @@ func (l *Log) provide(freed []*segment) error {
 	if room := l.room(); room > l.part(leastAllowed) {
 		l.allow(room)
 	}
+	reserve, size, have, err := l.reuse(freed)
+	for enough := min(reserve, have+maxFilled*l.opts.SegmentBytes); err == nil && have < enough; have += size {
+		err = l.addSpare(size)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		// The log works without spares, and compaction may yet make room.
+		l.opts.Logger.Warn("no disk space for a spare raft log segment", "error", err)
+		return nil
+	}
+	return err
+}
+
+// inherit keeps the spares of the last run, and with them its demand. A store that has been away is about to write more than ever.
+func (l *Log) inherit(found []*segment) error {
+	l.demand.peak = min(totalSize(found), maxReserved*l.opts.SegmentBytes) / 2
+	l.demand.needed = min(totalSize(l.segments)+totalSize(found), l.opts.MaxBytes/2)
+	_, _, _, err := l.reuse(found)
+	return err
+}
+
+// reuse makes spares of the freed segments that are wanted, and deletes what is not. It returns
+// how many bytes of spares there should be, the size for a new one, and how many there are.
+func (l *Log) reuse(freed []*segment) (reserve, size, have int64, err error) {
 	room := l.roomForSpares()
-	reserve := min(l.reserve(), room)
-	size := max(pageEnd(min(reserve/4, l.opts.SegmentBytes)), l.smallestSegment())
+	reserve = min(l.reserve(), room)
+	size = max(pageEnd(min(reserve/4, l.opts.SegmentBytes)), l.smallestSegment())
 
 	l.mu.Lock()
 	var surplus, recycled []*segment
@@ -110,19 +133,11 @@ func (l *Log) provide(freed []*segment) error {
 		}
 	}
 
-	err := l.recycle(recycled)
+	err = l.recycle(recycled)
 	for _, s := range surplus {
 		err = errors.Join(err, l.remove(s))
 	}
-	for enough := min(reserve, have+maxFilled*l.opts.SegmentBytes); err == nil && have < enough; have += size {
-		err = l.addSpare(size)
-	}
-	if errors.Is(err, syscall.ENOSPC) {
-		// The log works without spares, and compaction may yet make room.
-		l.opts.Logger.Warn("no disk space for a spare raft log segment", "error", err)
-		return nil
-	}
-	return err
+	return reserve, size, have, err
 }
 
 // recycle renames freed segments to new numbers, which makes their frames stale.
