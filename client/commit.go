@@ -19,6 +19,9 @@ var (
 // ErrAbsent means that an add with [MustExist] found no value. It is also an ErrConditionFailed.
 var ErrAbsent = impl.ErrAbsent
 
+// ErrExists means that the key of a [Txn.PutLine] has a value. It is also an ErrConditionFailed.
+var ErrExists = impl.ErrExists
+
 var (
 	// ErrReadsTooLarge means that a transaction with a [RequestID] or [Txn.LimitReads], or one over HTTP or gRPC, would read more than can be
 	// kept for its repeats: 2 MiB, counting both branches and 256 bytes for each key. It is also an ErrInvalid.
@@ -37,7 +40,7 @@ var (
 //		// Leg is the leg's number, and Key its key or the start of its span. A condition on the commit time has none.
 //		Leg int
 //		Key []byte
-//		// Err is ErrConditionFailed, ErrBelowFloor, ErrAboveCeiling, ErrAbsent, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
+//		// Err is ErrConditionFailed, ErrBelowFloor, ErrAboveCeiling, ErrAbsent, ErrExists, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
 //		// Only after the first have the legs of [Txn.Else] happened.
 //		Err error
 //		// Total is the counter as the leg found it, with ErrBelowFloor, ErrAboveCeiling and ErrOverflow.
@@ -63,6 +66,7 @@ type TxnResult = impl.TxnResult
 //	struct {
 //		// Item is what the key held before the transaction, if Found. A write returns the
 //		// value only [WithPrevious], and an add returns nothing unless [WithTotal].
+//		// After a [Txn.PutLine] it has only the key that was computed.
 //		Item
 //		Found bool
 //		// Total is the counter after an add that was made WithTotal.

@@ -9,7 +9,10 @@ import (
 	impl "github.com/seamkv/seam/internal/client"
 )
 
-// MaxLegs is how many different keys and spans a transaction may name.
+// MaxKeys is how many different keys a transaction may name.
+const MaxKeys = impl.MaxKeys
+
+// MaxLegs is how many different keys and spans it may name, if any is a span.
 const MaxLegs = impl.MaxLegs
 
 // ErrRequestIDReused means that the request ID names a different request. It

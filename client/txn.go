@@ -12,7 +12,7 @@ import (
 // It refers to the slices that it was given.
 //
 // All its legs happen at one timestamp, or none does. Conditions and reads see the state
-// just before that. It may name [MaxLegs] keys and spans in any ranges, and write each key once, or add to it any number of times.
+// just before that. It may name [MaxKeys] keys in any ranges, or [MaxLegs] if any is a span, and write each key once, or add to it any number of times.
 type Txn impl.Txn
 
 // NewTxn returns a transaction with no legs.
@@ -37,7 +37,7 @@ func (t *Txn) Put(key, value []byte, options ...WriteOption) *Txn {
 	return (*Txn)((*impl.Txn)(t).Put(key, value, options...))
 }
 
-// A Field is one piece of the value of a [Txn.PutEntry].
+// A Field is one piece of the value of a [Txn.PutEntry], or of the key or the value of a [Txn.PutLine].
 type Field = impl.Field
 
 // Text is a field that is written as it is.
@@ -64,6 +64,13 @@ func SequenceOf(counter []byte) Field {
 // PutEntry is [Txn.Put] of a value that is its fields, one after another, such as a line of a statement.
 func (t *Txn) PutEntry(key []byte, fields []Field, options ...WriteOption) *Txn {
 	return (*Txn)((*impl.Txn)(t).PutEntry(key, fields, options...))
+}
+
+// PutLine is [Txn.PutEntry] under a key that is made of fields too, so that a scan gives a statement in order. Those begin with
+// [Text], and have a [SequenceOf] or a [CommitTime], which are padded with zeros to 19 digits. The leg's result has the key.
+// It never overwrites: if the key exists, the transaction is declined with [ErrExists]. That may name no span.
+func (t *Txn) PutLine(key, value []Field) *Txn {
+	return (*Txn)((*impl.Txn)(t).PutLine(key, value))
 }
 
 // PutIfAbsent creates a key, on the condition that it does not exist.

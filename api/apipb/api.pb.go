@@ -158,6 +158,8 @@ const (
 	Error_OVERFLOW         Error_Reason = 7
 	Error_NOT_A_COUNTER    Error_Reason = 8
 	Error_KEY_ABSENT       Error_Reason = 15
+	// The key that key_fields came to has a value.
+	Error_KEY_EXISTS Error_Reason = 19
 	// Without a request ID, a transaction that reads too much is INVALID.
 	Error_READS_TOO_LARGE Error_Reason = 16
 	// The request is wrong, and changed nothing.
@@ -185,6 +187,7 @@ var (
 		7:  "OVERFLOW",
 		8:  "NOT_A_COUNTER",
 		15: "KEY_ABSENT",
+		19: "KEY_EXISTS",
 		16: "READS_TOO_LARGE",
 		9:  "INVALID",
 		10: "REQUEST_ID_REUSED",
@@ -206,6 +209,7 @@ var (
 		"OVERFLOW":             7,
 		"NOT_A_COUNTER":        8,
 		"KEY_ABSENT":           15,
+		"KEY_EXISTS":           19,
 		"READS_TOO_LARGE":      16,
 		"INVALID":              9,
 		"REQUEST_ID_REUSED":    10,
@@ -1672,7 +1676,7 @@ func (x *TransferResponse) GetTimestamp() int64 {
 	return 0
 }
 
-// Happens wholly, at one timestamp, or not at all. It may name 128 keys and spans, write each key
+// Happens wholly, at one timestamp, or not at all. It may name 8,192 keys, or 128 if any is a span, write each key
 // once or add to it many times, and read 2 MiB. Conditions and reads see the state just before it.
 type Transaction struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2126,7 +2130,9 @@ type Result struct {
 	// Of an add with return_total.
 	Total *int64 `protobuf:"varint,2,opt,name=total,proto3,oneof" json:"total,omitempty"`
 	// Of a scan.
-	Items         []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	Items []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	// Of a put with key_fields.
+	Key           *string `protobuf:"bytes,4,opt,name=key,proto3,oneof" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2180,6 +2186,13 @@ func (x *Result) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Result) GetKey() string {
+	if x != nil && x.Key != nil {
+		return *x.Key
+	}
+	return ""
 }
 
 type CommitResponse struct {
@@ -2705,7 +2718,10 @@ type Operation_Put struct {
 	Value      *string                `protobuf:"bytes,3,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	ValueBytes []byte                 `protobuf:"bytes,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	// In place of a value: its pieces, such as those of a line of a statement.
-	Fields        []*Operation_Field `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"`
+	Fields []*Operation_Field `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"`
+	// In place of a key: its pieces, which begin with text, and have a commit_time or a sequence_of. Those take 19 digits, so that keys sort by them.
+	// The transaction is declined if the key exists, and may name no span.
+	KeyFields     []*Operation_Field `protobuf:"bytes,6,rep,name=key_fields,json=keyFields,proto3" json:"key_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2771,6 +2787,13 @@ func (x *Operation_Put) GetValueBytes() []byte {
 func (x *Operation_Put) GetFields() []*Operation_Field {
 	if x != nil {
 		return x.Fields
+	}
+	return nil
+}
+
+func (x *Operation_Put) GetKeyFields() []*Operation_Field {
+	if x != nil {
+		return x.KeyFields
 	}
 	return nil
 }
@@ -3289,7 +3312,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"startBytes\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\tR\x03end\x12\x1b\n" +
 	"\tend_bytes\x18\x04 \x01(\fR\bendBytes\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\tR\x06prefix\"\xe0\a\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\"\x9d\b\n" +
 	"\tOperation\x12.\n" +
 	"\x03get\x18\x01 \x01(\v2\x1a.seam.api.v1.Operation.GetH\x00R\x03get\x12.\n" +
 	"\x03put\x18\x02 \x01(\v2\x1a.seam.api.v1.Operation.PutH\x00R\x03put\x127\n" +
@@ -3300,14 +3323,16 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"deleteSpan\x1a4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\xc5\x01\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\x82\x02\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x19\n" +
 	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x88\x01\x01\x12$\n" +
 	"\vvalue_bytes\x18\x04 \x01(\fH\x01R\n" +
 	"valueBytes\x88\x01\x01\x124\n" +
-	"\x06fields\x18\x05 \x03(\v2\x1c.seam.api.v1.Operation.FieldR\x06fieldsB\b\n" +
+	"\x06fields\x18\x05 \x03(\v2\x1c.seam.api.v1.Operation.FieldR\x06fields\x12;\n" +
+	"\n" +
+	"key_fields\x18\x06 \x03(\v2\x1c.seam.api.v1.Operation.FieldR\tkeyFieldsB\b\n" +
 	"\x06_valueB\x0e\n" +
 	"\f_value_bytes\x1a\x8c\x01\n" +
 	"\x05Field\x12\x14\n" +
@@ -3334,13 +3359,15 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\a_amountB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_maxB\x06\n" +
-	"\x04kind\"\x8b\x01\n" +
+	"\x04kind\"\xaa\x01\n" +
 	"\x06Result\x12*\n" +
 	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemH\x00R\x04item\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x02 \x01(\x03H\x01R\x05total\x88\x01\x01\x12'\n" +
-	"\x05items\x18\x03 \x03(\v2\x11.seam.api.v1.ItemR\x05itemsB\a\n" +
+	"\x05items\x18\x03 \x03(\v2\x11.seam.api.v1.ItemR\x05items\x12\x15\n" +
+	"\x03key\x18\x04 \x01(\tH\x02R\x03key\x88\x01\x01B\a\n" +
 	"\x05_itemB\b\n" +
-	"\x06_total\"\x97\x01\n" +
+	"\x06_totalB\x06\n" +
+	"\x04_key\"\x97\x01\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\x1a\n" +
@@ -3376,14 +3403,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\xec\x04\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\xfc\x04\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\x05index\x18\x03 \x01(\x05H\x00R\x05index\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x04 \x01(\x03H\x01R\x05total\x88\x01\x01\x12!\n" +
 	"\ttimestamp\x18\x05 \x01(\x03H\x02R\ttimestamp\x88\x01\x01\x12\x1f\n" +
-	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xec\x02\n" +
+	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xfc\x02\n" +
 	"\x06Reason\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14REQUEST_ID_FORGOTTEN\x10\x01\x12\x0f\n" +
@@ -3397,7 +3424,9 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\bOVERFLOW\x10\a\x12\x11\n" +
 	"\rNOT_A_COUNTER\x10\b\x12\x0e\n" +
 	"\n" +
-	"KEY_ABSENT\x10\x0f\x12\x13\n" +
+	"KEY_ABSENT\x10\x0f\x12\x0e\n" +
+	"\n" +
+	"KEY_EXISTS\x10\x13\x12\x13\n" +
 	"\x0fREADS_TOO_LARGE\x10\x10\x12\v\n" +
 	"\aINVALID\x10\t\x12\x15\n" +
 	"\x11REQUEST_ID_REUSED\x10\n" +
@@ -3512,37 +3541,38 @@ var file_api_apipb_api_proto_depIdxs = []int32{
 	1,  // 26: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
 	2,  // 27: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
 	36, // 28: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
-	26, // 29: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
-	33, // 30: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
-	4,  // 31: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
-	5,  // 32: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
-	7,  // 33: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
-	13, // 34: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
-	14, // 35: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
-	16, // 36: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
-	18, // 37: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
-	20, // 38: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
-	27, // 39: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
-	29, // 40: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
-	31, // 41: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
-	9,  // 42: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
-	3,  // 43: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
-	6,  // 44: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
-	8,  // 45: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
-	15, // 46: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
-	15, // 47: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
-	17, // 48: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
-	19, // 49: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
-	26, // 50: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
-	28, // 51: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
-	30, // 52: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
-	32, // 53: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
-	10, // 54: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
-	43, // [43:55] is the sub-list for method output_type
-	31, // [31:43] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	36, // 29: seam.api.v1.Operation.Put.key_fields:type_name -> seam.api.v1.Operation.Field
+	26, // 30: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
+	33, // 31: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
+	4,  // 32: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
+	5,  // 33: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
+	7,  // 34: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
+	13, // 35: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
+	14, // 36: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
+	16, // 37: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
+	18, // 38: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
+	20, // 39: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
+	27, // 40: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
+	29, // 41: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
+	31, // 42: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
+	9,  // 43: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
+	3,  // 44: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
+	6,  // 45: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
+	8,  // 46: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
+	15, // 47: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
+	15, // 48: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
+	17, // 49: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
+	19, // 50: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
+	26, // 51: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
+	28, // 52: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
+	30, // 53: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
+	32, // 54: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
+	10, // 55: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
+	44, // [44:56] is the sub-list for method output_type
+	32, // [32:44] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_apipb_api_proto_init() }

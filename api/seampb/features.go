@@ -20,7 +20,9 @@ func (w *Write) HasCeiling() bool {
 
 // NeedsVersionFour reports whether the transaction has anything that release 0.3 does not know.
 func (t *Txn) NeedsVersionFour() bool {
-	needs := func(s *Step) bool { return s != nil && (s.Ceiling != nil || s.Nested.NeedsVersionFour()) }
+	needs := func(s *Step) bool {
+		return s != nil && (s.Ceiling != nil || s.ComputesKey() || s.Nested.NeedsVersionFour())
+	}
 	return t != nil && (slices.ContainsFunc(t.Checks, (*Check).IsOfTime) || slices.ContainsFunc(t.Then, needs) || slices.ContainsFunc(t.Otherwise, needs))
 }
 
@@ -39,6 +41,11 @@ func (t *Txn) HasUnknownFields() bool {
 		for _, s := range steps {
 			if s != nil {
 				unknown += len(s.unknownFields)
+				for _, h := range s.Placeholders {
+					if h != nil {
+						unknown += len(h.unknownFields)
+					}
+				}
 			}
 		}
 	}

@@ -40,7 +40,9 @@ type Outcome struct {
 	NestedHeld bool `protobuf:"varint,101,opt,name=nested_held,json=nestedHeld,proto3" json:"nested_held,omitempty"`
 	// What it did to each key and span that it names, packed by package txn/steps, for questions about its
 	// request ID. It is unset for a generated ID, and before cluster version 3.
-	Effects       []byte `protobuf:"bytes,7,opt,name=effects,proto3,oneof" json:"effects,omitempty"`
+	Effects []byte `protobuf:"bytes,7,opt,name=effects,proto3,oneof" json:"effects,omitempty"`
+	// The computed keys of the steps that ran, and of one that was declined for its key, in order.
+	Keys          [][]byte `protobuf:"bytes,8,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *Outcome) GetNestedHeld() bool {
 func (x *Outcome) GetEffects() []byte {
 	if x != nil {
 		return x.Effects
+	}
+	return nil
+}
+
+func (x *Outcome) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -330,7 +339,7 @@ var File_api_seampb_outcome_proto protoreflect.FileDescriptor
 
 const file_api_seampb_outcome_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/outcome.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xc7\x02\n" +
+	"\x18api/seampb/outcome.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xdb\x02\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
@@ -341,7 +350,8 @@ const file_api_seampb_outcome_proto_rawDesc = "" +
 	"\x04call\x18d \x01(\x06R\x04call\x12\x1f\n" +
 	"\vnested_held\x18e \x01(\bR\n" +
 	"nestedHeld\x12\x1d\n" +
-	"\aeffects\x18\a \x01(\fH\x00R\aeffects\x88\x01\x01B\n" +
+	"\aeffects\x18\a \x01(\fH\x00R\aeffects\x88\x01\x01\x12\x12\n" +
+	"\x04keys\x18\b \x03(\fR\x04keysB\n" +
 	"\n" +
 	"\b_effectsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\x15\x10\x1a\"5\n" +
 	"\aCheckID\x12\x14\n" +

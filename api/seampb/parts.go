@@ -1,16 +1,37 @@
 package seampb
 
-import "github.com/seamkv/seam/internal/base/keys"
+import (
+	"slices"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
 
 // A Part is a key or a span that a transaction names. End is nil for a key.
 type Part struct {
 	Key, End []byte
 	Writes   bool
+	// Computed is set if the key only begins with Key, and goes on with a number. It is created, and never changed.
+	Computed bool
+}
+
+// ComputesKey reports whether the step's key has placeholders.
+func (s *Step) ComputesKey() bool {
+	return len(s.GetPlaceholders()) > 0 && s.Placeholders[0].GetInKey()
+}
+
+// Part returns what a step names, unless it nests or fails.
+func (s *Step) Part() Part {
+	if s.ComputesKey() {
+		return Part{Key: s.Key[:min(int(s.Placeholders[0].Offset), len(s.Key))], Writes: true, Computed: true}
+	}
+	return Part{Key: s.GetKey(), End: s.GetEnd(), Writes: s.GetKind() != Step_READ}
 }
 
 // Span returns the part's keys.
 func (p Part) Span() keys.Span {
-	if p.End == nil {
+	if p.Computed {
+		return keys.Span{Start: append(slices.Clip(p.Key), '0'), End: append(slices.Clip(p.Key), '9'+1)}
+	} else if p.End == nil {
 		return keys.Only(p.Key)
 	}
 	return keys.Span{Start: p.Key, End: p.End}
@@ -37,7 +58,7 @@ func (t *Txn) eachPart(yield func(Part) bool) bool {
 				if !s.Nested.eachPart(yield) {
 					return false
 				}
-			case !yield(Part{Key: s.GetKey(), End: s.GetEnd(), Writes: kind != Step_READ}):
+			case !yield(s.Part()):
 				return false
 			}
 		}

@@ -153,6 +153,8 @@ const (
 	// The values that must come with the answer or that it touches, for both branches, are over 2 MiB. No step is named.
 	Decline_READS_TOO_LARGE Decline_Reason = 6
 	Decline_ABOVE_CEILING   Decline_Reason = 7
+	// A computed key has a value, or the transaction writes it twice.
+	Decline_EXISTS Decline_Reason = 8
 )
 
 // Enum value maps for Decline_Reason.
@@ -166,6 +168,7 @@ var (
 		5: "FAILED",
 		6: "READS_TOO_LARGE",
 		7: "ABOVE_CEILING",
+		8: "EXISTS",
 	}
 	Decline_Reason_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -176,6 +179,7 @@ var (
 		"FAILED":          5,
 		"READS_TOO_LARGE": 6,
 		"ABOVE_CEILING":   7,
+		"EXISTS":          8,
 	}
 )
 
@@ -206,8 +210,8 @@ func (Decline_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_api_seampb_txn_proto_rawDescGZIP(), []int{7, 0}
 }
 
-// Txn happens wholly, at one timestamp, or not at all. It may name 128 different
-// keys and spans, in any ranges. Every check, nested or not, sees the state just
+// Txn happens wholly, at one timestamp, or not at all. It may name 8,192 different
+// keys in any ranges, or 128 if any is a span. Every check, nested or not, sees the state just
 // before it. Steps that can run together must not write one key twice, though
 // deletes may overlap, and several adds to one key run in turn.
 type Txn struct {
@@ -436,7 +440,7 @@ type Step struct {
 	Nested    *Txn `protobuf:"bytes,8,opt,name=nested,proto3" json:"nested,omitempty"`
 	// An ADD to an absent key declines the transaction.
 	MustExist bool `protobuf:"varint,9,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
-	// What is inserted in the value of a PUT, in the order of their offsets.
+	// What is inserted in the key of a PUT and then in its value, in the order of their offsets.
 	Placeholders []*Placeholder `protobuf:"bytes,10,rep,name=placeholders,proto3" json:"placeholders,omitempty"`
 	// If an ADD's total would be higher, the whole transaction is declined. It needs cluster version 4.
 	Ceiling       *int64 `protobuf:"zigzag64,11,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
@@ -558,7 +562,9 @@ type Placeholder struct {
 	// How many bytes of the value come before it.
 	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The counter. An ADD among the same steps must name it.
-	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// It is in the step's key, as 19 digits, and is no BALANCE. Such a key must be absent. It needs cluster version 4.
+	InKey         bool `protobuf:"varint,4,opt,name=in_key,json=inKey,proto3" json:"in_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +618,13 @@ func (x *Placeholder) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *Placeholder) GetInKey() bool {
+	if x != nil {
+		return x.InKey
+	}
+	return false
 }
 
 // TxnResult is the answer to a transaction that was decided.
@@ -764,7 +777,9 @@ type StepResult struct {
 	Total  int64   `protobuf:"zigzag64,3,opt,name=total,proto3" json:"total,omitempty"`
 	Nested *Branch `protobuf:"bytes,4,opt,name=nested,proto3" json:"nested,omitempty"`
 	// What a span held before the transaction, in order.
-	Items         []*Item `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
+	Items []*Item `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
+	// The key of a PUT, if that was computed.
+	Key           []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +845,13 @@ func (x *StepResult) GetNested() *Branch {
 func (x *StepResult) GetItems() []*Item {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *StepResult) GetKey() []byte {
+	if x != nil {
+		return x.Key
 	}
 	return nil
 }
@@ -975,11 +997,12 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x04_endB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
-	"\b_ceiling\"\x9a\x01\n" +
+	"\b_ceiling\"\xb1\x01\n" +
 	"\vPlaceholder\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.seam.v1.Placeholder.KindR\x04kind\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"2\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x15\n" +
+	"\x06in_key\x18\x04 \x01(\bR\x05inKey\"2\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vCOMMIT_TIME\x10\x00\x12\v\n" +
 	"\aBALANCE\x10\x01\x12\f\n" +
@@ -992,21 +1015,22 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x06Branch\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12!\n" +
 	"\ffailed_check\x18\x02 \x01(\rR\vfailedCheck\x12)\n" +
-	"\x05steps\x18\x03 \x03(\v2\x13.seam.v1.StepResultR\x05steps\"\xbc\x01\n" +
+	"\x05steps\x18\x03 \x03(\v2\x13.seam.v1.StepResultR\x05steps\"\xce\x01\n" +
 	"\n" +
 	"StepResult\x12%\n" +
 	"\x06before\x18\x01 \x01(\v2\r.seam.v1.ItemR\x06before\x12#\n" +
 	"\rvalue_omitted\x18\x02 \x01(\bR\fvalueOmitted\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x12R\x05total\x12'\n" +
 	"\x06nested\x18\x04 \x01(\v2\x0f.seam.v1.BranchR\x06nested\x12#\n" +
-	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\"\xc5\x02\n" +
+	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\fR\x03key\"\xd1\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x12R\acounter\x12%\n" +
 	"\x06before\x18d \x01(\v2\r.seam.v1.ItemR\x06before\x12\x14\n" +
-	"\x05depth\x18e \x01(\rR\x05depth\"\x8b\x01\n" +
+	"\x05depth\x18e \x01(\rR\x05depth\"\x97\x01\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vBELOW_FLOOR\x10\x01\x12\f\n" +
@@ -1017,7 +1041,9 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x05\x12\x13\n" +
 	"\x0fREADS_TOO_LARGE\x10\x06\x12\x11\n" +
-	"\rABOVE_CEILING\x10\aB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\rABOVE_CEILING\x10\a\x12\n" +
+	"\n" +
+	"\x06EXISTS\x10\bB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_txn_proto_rawDescOnce sync.Once

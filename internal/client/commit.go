@@ -19,6 +19,9 @@ var (
 // ErrAbsent means that an add with [MustExist] found no value. It is also an ErrConditionFailed.
 var ErrAbsent = fmt.Errorf("%w: the key does not exist", ErrConditionFailed)
 
+// ErrExists means that the key of a [Txn.PutLine] has a value. It is also an ErrConditionFailed.
+var ErrExists = fmt.Errorf("%w: the computed key exists", ErrConditionFailed)
+
 var (
 	// ErrReadsTooLarge means that a transaction with a [RequestID] or [Txn.LimitReads], or one over HTTP or gRPC, would read more than can be
 	// kept for its repeats: 2 MiB, counting both branches and 256 bytes for each key. It is also an ErrInvalid.
@@ -36,7 +39,7 @@ type LegError struct {
 	// Leg is the leg's number, and Key its key or the start of its span. A condition on the commit time has none.
 	Leg int
 	Key []byte
-	// Err is ErrConditionFailed, ErrBelowFloor, ErrAboveCeiling, ErrAbsent, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
+	// Err is ErrConditionFailed, ErrBelowFloor, ErrAboveCeiling, ErrAbsent, ErrExists, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
 	// Only after the first have the legs of [Txn.Else] happened.
 	Err error
 	// Total is the counter as the leg found it, with ErrBelowFloor, ErrAboveCeiling and ErrOverflow.
@@ -67,6 +70,7 @@ type TxnResult struct {
 type LegResult struct {
 	// Item is what the key held before the transaction, if Found. A write returns the
 	// value only [WithPrevious], and an add returns nothing unless [WithTotal].
+	// After a [Txn.PutLine] it has only the key that was computed.
 	Item
 	Found bool
 	// Total is the counter after an add that was made WithTotal.
@@ -128,6 +132,7 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 var declines = map[seampb.Decline_Reason]error{
 	seampb.Decline_BELOW_FLOOR:   ErrBelowFloor,
 	seampb.Decline_ABOVE_CEILING: ErrAboveCeiling,
+	seampb.Decline_EXISTS:        ErrExists,
 	seampb.Decline_ABSENT:        ErrAbsent,
 	seampb.Decline_OVERFLOW:      ErrOverflow,
 	seampb.Decline_NOT_A_COUNTER: ErrNotCounter,
@@ -154,6 +159,8 @@ func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLe
 		leg, step := &r.Legs[legs[i]], steps[i]
 		if leg.Total, leg.Found = got.Total, got.Before != nil; leg.Found {
 			leg.Item = itemOf(step.Key, got.Before)
+		} else {
+			leg.Key = got.Key
 		}
 		if leg.Items = itemsOf(got.Items); got.ValueOmitted {
 			unread = append(unread, unreadLeg{legs[i], step})

@@ -13,7 +13,10 @@ import (
 	"github.com/seamkv/seam/internal/txn/plan"
 )
 
-// MaxLegs is how many different keys and spans a transaction may name.
+// MaxKeys is how many different keys a transaction may name.
+const MaxKeys = plan.MaxKeys
+
+// MaxLegs is how many different keys and spans it may name, if any is a span.
 const MaxLegs = plan.MaxLegs
 
 const (

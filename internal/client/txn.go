@@ -14,7 +14,7 @@ import (
 // It refers to the slices that it was given.
 //
 // All its legs happen at one timestamp, or none does. Conditions and reads see the state
-// just before that. It may name [MaxLegs] keys and spans in any ranges, and write each key once, or add to it any number of times.
+// just before that. It may name [MaxKeys] keys in any ranges, or [MaxLegs] if any is a span, and write each key once, or add to it any number of times.
 type Txn struct {
 	checks []*seampb.Check
 	// checkLegs and stepLegs give the number of the leg that each check and step belongs to.
@@ -62,7 +62,7 @@ func (t *Txn) Put(key, value []byte, options ...WriteOption) *Txn {
 	return t.write(aLeg, &seampb.Step{Kind: seampb.Step_PUT, Key: key, Value: value}, options)
 }
 
-// A Field is one piece of the value of a [Txn.PutEntry].
+// A Field is one piece of the value of a [Txn.PutEntry], or of the key or the value of a [Txn.PutLine].
 type Field struct {
 	text []byte
 	// number is set if it is one that is known only once the transaction runs.
@@ -91,12 +91,30 @@ func SequenceOf(counter []byte) Field {
 // PutEntry is [Txn.Put] of a value that is its fields, one after another, such as a line of a statement.
 func (t *Txn) PutEntry(key []byte, fields []Field, options ...WriteOption) *Txn {
 	s := &seampb.Step{Kind: seampb.Step_PUT, Key: key}
+	s.Value = spell(s, fields, false)
+	return t.write(aLeg, s, options)
+}
+
+// PutLine is [Txn.PutEntry] under a key that is made of fields too, so that a scan gives a statement in order. Those begin with
+// [Text], and have a [SequenceOf] or a [CommitTime], which are padded with zeros to 19 digits. The leg's result has the key.
+// It never overwrites: if the key exists, the transaction is declined with [ErrExists]. That may name no span.
+func (t *Txn) PutLine(key, value []Field) *Txn {
+	s := &seampb.Step{Kind: seampb.Step_PUT}
+	if s.Key = spell(s, key, true); !s.ComputesKey() {
+		t.refuse("a computed key needs a sequence number or the commit time")
+	}
+	s.Value = spell(s, value, false)
+	return t.step(s)
+}
+
+// spell returns the text of some fields, and gives a step their placeholders.
+func spell(s *seampb.Step, fields []Field, inKey bool) (text []byte) {
 	for _, f := range fields {
-		if s.Value = append(s.Value, f.text...); f.number != nil {
-			s.Placeholders = append(s.Placeholders, &seampb.Placeholder{Kind: f.number.Kind, Key: f.number.Key, Offset: uint32(len(s.Value))})
+		if text = append(text, f.text...); f.number != nil {
+			s.Placeholders = append(s.Placeholders, &seampb.Placeholder{Kind: f.number.Kind, Key: f.number.Key, Offset: uint32(len(text)), InKey: inKey})
 		}
 	}
-	return t.write(aLeg, s, options)
+	return text
 }
 
 // PutIfAbsent creates a key, on the condition that it does not exist.

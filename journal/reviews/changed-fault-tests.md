@@ -1891,3 +1891,7 @@ That looks like the known issue `dispute-behind-reboot`, but was not traced. To 
 | The mutant `every-log-marks` | It takes out the same call, under its new name. | |
 
 The other tests of marks, `TestFailedMarkAcknowledgesNothing` among them, are as they were, and so meet only frames with marks. `copy_test.go` has their counterparts for copies.
+## Deadlines, ceilings and computed keys (awaiting a second reader)
+
+- The `replay` storms' postings now draw a ceiling, a deadline and lines under computed keys, and their audit checks each. Every earlier check still applies to every posting. The draws change what each seed sends.
+- Two tests of the limit on a transaction's keys put 129. They now put 8,193, and the plan's test also requires 129 to be refused if one is a span.

@@ -203,3 +203,8 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P196 | A range's load counts bytes and scanned keys. Emptied ranges merge though scans cross them. | *`TestLoadIsCountedByCost`*, *`TestRangesMergeThoughScansPassThroughThem`* |
 | P197 | The programs in `examples/` never pay twice, even after `request.keep`. | *`TestNoExamplePaysAgainOnceItsIDIsForgotten`* |
 | P220 | An archival deletes only versions that it has read back from its place, whenever it is killed and whatever is written meanwhile. A feed marks just those deletions. | `archive`; *`TestLateWritesStayAndFeedsMarkTheRest`*, *`TestRunThatStopsAfterAnyFileLosesNothing`*, *`TestNothingIsDeletedUnlessItIsReadBack`* |
+| P240 | A condition on the commit time holds exactly if the transaction's timestamp passes it, and no add leaves a total above its `max`. A `balanced` transaction whose adds do not sum to 0 changes nothing. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestCommitTimeDecidesATransaction`*, *`TestMaxAndBalanceKeepTheBooks`* |
+| P241 | A computed key has its own transaction's sequence number or timestamp, overwrites nothing, stays within the caller's certificate, and is the same in every repeat's answer. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestComputedKeysSortAndNeverOverwrite`*, *`TestComputedKeyStaysWithinTheCertificate`* |
+| P242 | No node ignores a `max`, a commit time or a computed key. Until `seam upgrade` they are refused. | `upgrade`; *`TestNewGuardsAwaitTheUpgrade`* |
+| P243 | A capture and the release of an expired hold never get the same money. | The packages' tests |
+| P244 | A transaction of 8,192 keys happens wholly or not at all. | *`TestPayrollIsOneTransaction`* |

@@ -3,6 +3,7 @@
 from ._async_client import AsyncClient
 from ._client import Client
 from ._errors import DeclinedError, InvalidError, OutcomeUnknownError, SeamError, UnavailableError
+from ._hold import Hold
 from ._input import Data, Span
 from ._results import Added, Change, Changes, Committed, Found, Item, Page, RequestStatus, Result, Written
 from ._transaction import BalanceOf, CommitTime, Field, Is, SequenceOf, Transaction
@@ -20,6 +21,7 @@ __all__ = [
     "DeclinedError",
     "Field",
     "Found",
+    "Hold",
     "InvalidError",
     "Is",
     "Item",

@@ -57,11 +57,12 @@ class Added:
 
 @dataclass(frozen=True, slots=True)
 class Result:
-    """What an operation returns: the item of a get, the items of a scan, or the total of an add with return_total."""
+    """What an operation returns: the item of a get, the items of a scan, the total of an add with return_total, or a computed key."""
 
     item: Item | None
     items: list[Item]
     total: int | None
+    key: str | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -115,4 +116,4 @@ def previous_of(holder: wire.WriteResponse | wire.Change) -> Item | None:
 
 def result_of(result: wire.Result) -> Result:
     item = item_of(result.item) if result.HasField("item") else None
-    return Result(item, [item_of(each) for each in result.items], result.total if result.HasField("total") else None)
+    return Result(item, [item_of(each) for each in result.items], result.total if result.HasField("total") else None, result.key or None)

@@ -1,5 +1,6 @@
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass
+from itertools import takewhile
 from typing import Literal
 
 from . import _input as check
@@ -43,7 +44,7 @@ class SequenceOf:
     key: str
 
 
-# A piece of a value: text, or a number that the cluster fills in.
+# A piece of a value or a key: text, or a number that the cluster fills in.
 Field = str | CommitTime | BalanceOf | SequenceOf
 
 
@@ -93,14 +94,23 @@ class Transaction:
         self._branch.add(scan=_span_of(Span(prefix=prefix, start=start, end=end)))
         return self
 
-    def put(self, key: Data, value: Data | Sequence[Field]) -> "Transaction":
-        put = wire.Operation.Put(key_bytes=check.key(key))
+    def put(self, key: Data | Sequence[Field], value: Data | Sequence[Field]) -> "Transaction":
+        """A key that is made of fields begins with text, and has a SequenceOf or a CommitTime, padded to 19 digits so that keys sort by it.
+
+        The result has that key. If it exists, the transaction is declined.
+        """
+        if isinstance(key, (list, tuple)):
+            put = wire.Operation.Put(key_fields=[_field_of(field) for field in key])
+            near = "".join(field.text for field in takewhile(lambda field: field.HasField("text"), put.key_fields)).encode()
+        else:
+            near = check.key(key)  # type: ignore[arg-type]
+            put = wire.Operation.Put(key_bytes=near)
         if isinstance(value, (list, tuple)):
             put.fields.extend([_field_of(field) for field in value])
         else:
             put.value_bytes = check.data("a value", value)  # type: ignore[arg-type]
         self._branch.add(put=put)
-        return self._wrote(put.key_bytes)
+        return self._wrote(near)
 
     def delete(self, key: Data) -> "Transaction":
         key = check.key(key)

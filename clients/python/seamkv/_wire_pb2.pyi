@@ -162,6 +162,7 @@ class Error(_message.Message):
     INDEX_FIELD_NUMBER: _ClassVar[int]
     INVALID: Error.Reason
     KEY_ABSENT: Error.Reason
+    KEY_EXISTS: Error.Reason
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     NOT_A_COUNTER: Error.Reason
     NOT_FOUND: Error.Reason
@@ -274,18 +275,20 @@ class Operation(_message.Message):
         key_bytes: bytes
         def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ...) -> None: ...
     class Put(_message.Message):
-        __slots__ = ["fields", "key", "key_bytes", "value", "value_bytes"]
+        __slots__ = ["fields", "key", "key_bytes", "key_fields", "value", "value_bytes"]
         FIELDS_FIELD_NUMBER: _ClassVar[int]
         KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
+        KEY_FIELDS_FIELD_NUMBER: _ClassVar[int]
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_BYTES_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
         fields: _containers.RepeatedCompositeFieldContainer[Operation.Field]
         key: str
         key_bytes: bytes
+        key_fields: _containers.RepeatedCompositeFieldContainer[Operation.Field]
         value: str
         value_bytes: bytes
-        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., fields: _Optional[_Iterable[_Union[Operation.Field, _Mapping]]] = ...) -> None: ...
+        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., fields: _Optional[_Iterable[_Union[Operation.Field, _Mapping]]] = ..., key_fields: _Optional[_Iterable[_Union[Operation.Field, _Mapping]]] = ...) -> None: ...
     ADD_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     DELETE_SPAN_FIELD_NUMBER: _ClassVar[int]
@@ -358,14 +361,16 @@ class RequestStatusResponse(_message.Message):
     def __init__(self, state: _Optional[_Union[RequestStatusResponse.State, str]] = ..., timestamp: _Optional[int] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ["item", "items", "total"]
+    __slots__ = ["item", "items", "key", "total"]
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     ITEM_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
     TOTAL_FIELD_NUMBER: _ClassVar[int]
     item: Item
     items: _containers.RepeatedCompositeFieldContainer[Item]
+    key: str
     total: int
-    def __init__(self, item: _Optional[_Union[Item, _Mapping]] = ..., total: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ...) -> None: ...
+    def __init__(self, item: _Optional[_Union[Item, _Mapping]] = ..., total: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., key: _Optional[str] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
     __slots__ = ["at", "end", "end_bytes", "keys_only", "limit", "page_token", "prefix", "recent", "reverse", "snapshot", "start", "start_bytes"]

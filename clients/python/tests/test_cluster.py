@@ -8,7 +8,8 @@ import sys
 import unittest
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 from connect import connect
@@ -18,7 +19,9 @@ from seamkv import (
     BalanceOf,
     Client,
     CommitTime,
+    Committed,
     DeclinedError,
+    Hold,
     InvalidError,
     Is,
     Item,
@@ -56,6 +59,77 @@ class Cluster(unittest.TestCase):
             yield
         error = pickle.loads(pickle.dumps(caught.exception))  # as a queue of tasks would
         self.assertEqual((error.reason, {name: getattr(error, name) for name in fields}), (reason, fields))
+
+    def unless_declined(self, transaction: Transaction) -> Committed | None:
+        try:
+            return self.seam.commit(transaction)
+        except DeclinedError:
+            return None
+
+    def test_a_statement_comes_out_in_order_within_its_bounds(self) -> None:
+        a, b, lines = self.keys("a b lines/")
+
+        def pay() -> Transaction:
+            transfer = Transaction().balanced().transfer(a, b, 1, allow_overdraft=True, must_exist=False, max=150)
+            return transfer.put([lines, SequenceOf(b)], [BalanceOf(b)])
+
+        with ThreadPoolExecutor(32) as threads:
+            keys = sorted(str(got.results[2].key) for got in threads.map(self.unless_declined, [pay()] * 200) if got)
+        self.assertEqual(
+            [(item.key, int(item.value)) for item in self.seam.scan(prefix=lines)], list(zip(keys, range(1, 151), strict=True))
+        )
+        with self.fails(DeclinedError, "ABOVE_MAX", index=1, total=150):
+            self.seam.commit(pay())
+        with self.fails(DeclinedError, "ABOVE_MAX"):
+            self.seam.add(b, 1, max=150)
+        with self.fails(InvalidError, "INVALID"):
+            self.seam.commit(pay().add(a, 1))
+        self.seam.delete(b)
+        with self.fails(DeclinedError, "KEY_EXISTS"):
+            self.seam.commit(pay())
+
+    def test_a_hold_is_captured_in_part_and_voided_and_cannot_be_released_early(self) -> None:
+        alice, shop, prefix = self.keys("alice shop hold/")
+        self.seam.commit(Transaction().put(alice, "100").put(shop, "0"))
+        hold = Hold("1", alice, self.seam.now() + 3600 * 10**9, prefix)
+        for step, reason in [
+            (hold.authorize(101), "BELOW_MIN"),
+            (hold.authorize(80), ""),
+            (hold.capture(shop, 30), ""),
+            (hold.capture(shop, 51), "BELOW_MIN"),
+            (hold.release(50), "CONDITION_FAILED"),
+            (hold.void(80), "CONDITION_FAILED"),
+            (hold.void(50), ""),
+            (hold.capture(shop, 1), "KEY_ABSENT"),
+        ]:
+            with self.fails(DeclinedError, reason) if reason else nullcontext():
+                self.seam.commit(step)
+        self.assertEqual(self.values(alice, shop, hold.key), ["70", "30", None])
+        self.assertRaises(InvalidError, Hold, "1", alice, 1_800_000_000)
+
+    def test_of_a_capture_and_an_expiry_only_one_gets_the_money(self) -> None:
+        alice, shop, prefix = self.keys("alice shop hold/")
+        self.seam.commit(Transaction().put(alice, "1000000").put(shop, "0"))
+
+        def spend(number: int) -> int:
+            lasts, captured = 2 * 10**8, 0
+            while not self.unless_declined((hold := Hold(str(number), alice, self.seam.now() + lasts, prefix)).authorize(10_000)):
+                lasts *= 2
+            while got := self.unless_declined(hold.capture(shop, 1)):
+                self.assertLess(got.timestamp, hold.expires_at)
+                captured += 1
+            return captured
+
+        with ThreadPoolExecutor(10) as threads:
+            spenders = [threads.submit(spend, number) for number in range(10)]
+            while not all(spender.done() for spender in spenders) or list(self.seam.scan(prefix=prefix)):
+                start, end = Hold.expired(self.seam.now() + 10**8, prefix)  # a sweeper whose clock is fast
+                for item in self.seam.scan(start=start, end=end):
+                    hold = Hold.of(item.key, prefix)
+                    if got := self.unless_declined(hold.release(int(item.value))):
+                        self.assertGreaterEqual(got.timestamp, hold.expires_at)
+        captured = sum(spender.result() for spender in spenders)
+        self.assertEqual(self.values(alice, shop), [str(1_000_000 - captured), str(captured)])
 
     def test_a_key_is_put_read_now_and_in_the_past_and_deleted(self) -> None:
         seam, key = self.seam, self.prefix

@@ -80,11 +80,12 @@ export interface Written {
   previous: Item | undefined;
 }
 
-/** What an operation returns: the `item` of a get, the `items` of a scan, or the `total` of an add with `returnTotal`. */
+/** What an operation returns: the `item` of a get, the `items` of a scan, the `total` of an add with `returnTotal`, or a computed `key`. */
 export interface Result {
   item: Item | undefined;
   items: Item[];
   total: bigint | undefined;
+  key: string | undefined;
 }
 
 export interface Committed {
@@ -300,10 +301,11 @@ export class Client {
       timestamp: answer.timestamp,
       succeeded: answer.succeeded,
       replayed: answer.replayed && !call.inDoubt,
-      results: answer.results.map(({ item, items, total }) => ({
+      results: answer.results.map(({ item, items, total, key }) => ({
         item: optionalItem(item),
         items: items.map((each) => new Item(each)),
         total,
+        key,
       })),
     };
   }

@@ -4,6 +4,7 @@ export const declines = [
   "ABOVE_MAX",
   "CONDITION_FAILED",
   "KEY_ABSENT",
+  "KEY_EXISTS",
   "NOT_A_COUNTER",
   "OVERFLOW",
   "READS_TOO_LARGE",

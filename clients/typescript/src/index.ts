@@ -16,6 +16,7 @@ export { Client } from "./client";
 export type { Reason } from "./errors";
 export { DeclinedError, InvalidError, OutcomeUnknownError, SeamError, UnavailableError } from "./errors";
 export type { Change, Changes } from "./feed";
+export { Hold } from "./hold";
 export type { Data, Integer, Span } from "./input";
 export type { Item } from "./item";
 export type { AddGuards, Comparison, Field, TransferGuards } from "./transaction";

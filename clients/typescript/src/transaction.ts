@@ -14,7 +14,7 @@ export type Comparison =
       relation?: "==" | "!=" | "<" | ">";
     });
 
-/** A piece of a value: text, or a number that the cluster fills in. The counter must be one that the transaction adds to. */
+/** A piece of a value or a key: text, or a number that the cluster fills in. The counter must be one that the transaction adds to. */
 export type Field = string | { commitTime: true } | { balanceOf: string } | { sequenceOf: string };
 
 export interface AddGuards {
@@ -90,9 +90,25 @@ export class Transaction {
     return this.#then({ case: "scan", value: spanOf(span) });
   }
 
-  put(key: Data, value: Data | readonly Field[]): this {
-    const keyBytes = input.key(key);
+  /**
+   * A key that is made of fields begins with text, and has a `sequenceOf` or a `commitTime`, padded to 19 digits so that keys sort by it.
+   * The result has that key. If it exists, the transaction is declined.
+   */
+  put(key: Data | readonly Field[], value: Data | readonly Field[]): this {
     const content = Array.isArray(value) ? { fields: value.map(fieldOf) } : { valueBytes: input.bytes("a value", value as Data) };
+    if (Array.isArray(key)) {
+      const text = key
+        .slice(
+          0,
+          Math.max(
+            key.findIndex((field) => typeof field !== "string"),
+            0,
+          ),
+        )
+        .join("");
+      return this.#then({ case: "put", value: { keyFields: key.map(fieldOf), ...content } }, Buffer.from(text));
+    }
+    const keyBytes = input.key(key as Data);
     return this.#then({ case: "put", value: { keyBytes, ...content } }, keyBytes);
   }
 

@@ -8,7 +8,7 @@ import { type AddressInfo, createConnection, createServer } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { after, test } from "node:test";
-import { type Client, type Item, type ScanOptions, Transaction } from "seamkv";
+import { type Client, DeclinedError, Hold, type Item, type ScanOptions, Transaction } from "seamkv";
 import { connect, endpoints } from "./connect";
 
 const seam = connect();
@@ -222,4 +222,80 @@ test("closing ends a handshake that a frozen node leaves unanswered", async (t) 
   await Promise.race([once(socket, "data"), closed]);
   waiting.close();
   await Promise.all([refusal, closed]);
+});
+
+test("a statement comes out in order, within its bounds", async () => {
+  const key = space();
+  const [a, b, lines] = [key("a"), key("b"), key("lines/")];
+  const pay = () =>
+    new Transaction()
+      .balanced()
+      .transfer(a, b, 1n, { allowOverdraft: true, mustExist: false, max: 150n })
+      .put([lines, { sequenceOf: b }], [{ balanceOf: b }]);
+  const answers = await Promise.allSettled(Array.from({ length: 200 }, () => seam.commit(pay())));
+  const keys = answers.flatMap((answer) => (answer.status === "fulfilled" ? [answer.value.results[2]?.key] : []));
+  const items = await scanned({ prefix: lines });
+  assert.deepEqual(
+    items.map((item) => [item.key, item.value]),
+    keys.sort().map((each, i) => [each, `${i + 1}`]),
+  );
+  assert.equal(items.length, 150);
+  await assert.rejects(seam.commit(pay()), { reason: "ABOVE_MAX", index: 1, total: 150n });
+  await assert.rejects(seam.add(b, 1n, { max: 150n }), { reason: "ABOVE_MAX" });
+  await assert.rejects(seam.commit(pay().add(a, 1n)), { name: "InvalidError", message: /not balanced/ });
+  await seam.delete(b);
+  await assert.rejects(seam.commit(pay()), { name: "DeclinedError", reason: "KEY_EXISTS" });
+});
+
+test("a hold is captured in part and voided, and cannot be released early", async () => {
+  const key = space();
+  const [alice, shop] = [key("alice"), key("shop")];
+  await seam.commit(new Transaction().put(alice, "100").put(shop, "0"));
+  const hold = new Hold("1", alice, (await seam.now()) + 3600n * 10n ** 9n, key("hold/"));
+  await assert.rejects(seam.commit(hold.authorize(101n)), { reason: "BELOW_MIN" });
+  await seam.commit(hold.authorize(80n));
+  await seam.commit(hold.capture(shop, 30n));
+  await assert.rejects(seam.commit(hold.capture(shop, 51n)), { reason: "BELOW_MIN" });
+  await assert.rejects(seam.commit(hold.release(50n)), { reason: "CONDITION_FAILED" });
+  await assert.rejects(seam.commit(hold.void(80n)), { reason: "CONDITION_FAILED" });
+  await seam.commit(hold.void(50n));
+  await assert.rejects(seam.commit(hold.capture(shop, 1n)), { reason: "KEY_ABSENT" });
+  assert.deepEqual(await values(alice, shop, hold.key), ["70", "30", undefined]);
+  assert.throws(() => new Hold("1", alice, BigInt(Date.now())), { name: "InvalidError" });
+});
+
+test("of a capture and an expiry, only one gets the money", async () => {
+  const key = space();
+  const [alice, shop, prefix] = [key("alice"), key("shop"), key("hold/")];
+  await seam.commit(new Transaction().put(alice, "1000000").put(shop, "0"));
+  const unlessDeclined = (transaction: Transaction) =>
+    seam.commit(transaction).catch((error) => (error instanceof DeclinedError ? undefined : Promise.reject(error)));
+  let captured = 0;
+  const race = async (id: number): Promise<void> => {
+    let hold: Hold;
+    let lasts = 10n ** 8n;
+    do {
+      lasts *= 2n;
+      hold = new Hold(`${id}`, alice, (await seam.now()) + lasts, prefix);
+    } while (!(await unlessDeclined(hold.authorize(10_000n))));
+    const capture = async (): Promise<void> => {
+      for (let got = await unlessDeclined(hold.capture(shop, 1n)); got; got = await unlessDeclined(hold.capture(shop, 1n))) {
+        assert.ok(got.timestamp < hold.expiresAt && ++captured);
+      }
+    };
+    const release = async (): Promise<void> => {
+      for (let left = await seam.get(hold.key); left; left = await seam.get(hold.key)) {
+        const got = await unlessDeclined(Hold.of(left.key, prefix).release(BigInt(left.value)));
+        assert.ok(!got || got.timestamp >= hold.expiresAt);
+      }
+    };
+    await Promise.all([capture(), id % 2 ? release() : undefined]);
+  };
+  await Promise.all(Array.from({ length: 10 }, (_, id) => race(id)));
+  while ((await scanned({ prefix })).length > 0) {
+    for await (const item of seam.scan(Hold.expired(await seam.now(), prefix))) {
+      await unlessDeclined(Hold.of(item.key, prefix).release(BigInt(item.value)));
+    }
+  }
+  assert.deepEqual(await values(alice, shop), [`${1_000_000 - captured}`, `${captured}`]);
 });

@@ -156,15 +156,42 @@ func (t *transaction) add(operation *apipb.Operation) {
 }
 
 func (t *transaction) put(put *apipb.Operation_Put) {
-	key := t.key("key", put.Key, put.KeyBytes)
-	if len(put.Fields) == 0 {
-		t.txn.Put(key, t.value(put.Value, put.ValueBytes))
-		return
-	} else if put.Value != nil || put.ValueBytes != nil {
+	if len(put.Fields) > 0 && (put.Value != nil || put.ValueBytes != nil) {
 		t.refuse(`a put has either a value or "fields"`)
 	}
-	fields := make([]client.Field, len(put.Fields))
-	for i, f := range put.Fields {
+	switch {
+	case len(put.KeyFields) > 0:
+		t.putLine(put)
+	case len(put.Fields) > 0:
+		t.txn.PutEntry(t.key("key", put.Key, put.KeyBytes), t.fields(put.Fields))
+	default:
+		t.txn.Put(t.key("key", put.Key, put.KeyBytes), t.value(put.Value, put.ValueBytes))
+	}
+}
+
+// putLine needs a certificate that covers whatever number may follow the key's first text.
+func (t *transaction) putLine(put *apipb.Operation_Put) {
+	if put.Key != "" || len(put.KeyBytes) > 0 {
+		t.refuse(`a put has either a key or "key_fields"`)
+	}
+	reach := seampb.Part{Computed: true}
+	for _, f := range put.KeyFields {
+		if _, isText := f.Kind.(*apipb.Operation_Field_Text); !isText {
+			break
+		}
+		reach.Key = append(reach.Key, f.GetText()...)
+	}
+	key, value := t.fields(put.KeyFields), t.fields(put.Fields)
+	if len(value) == 0 {
+		value = []client.Field{client.Text(string(t.value(put.Value, put.ValueBytes)))}
+	}
+	t.permit("the computed keys from", reach.Span())
+	t.txn.PutLine(key, value)
+}
+
+func (t *transaction) fields(list []*apipb.Operation_Field) []client.Field {
+	fields := make([]client.Field, len(list))
+	for i, f := range list {
 		switch kind := f.Kind.(type) {
 		case *apipb.Operation_Field_Text:
 			fields[i] = client.Text(kind.Text)
@@ -178,7 +205,7 @@ func (t *transaction) put(put *apipb.Operation_Put) {
 			}
 		}
 	}
-	t.txn.PutEntry(key, fields)
+	return fields
 }
 
 func outcomeOf(r *apipb.Transaction, got client.TxnResult, err error) *apipb.BatchCommitResponse_Outcome {
@@ -210,6 +237,8 @@ func resultOf(op *apipb.Operation, leg client.LegResult) *apipb.Result {
 		result.Total = new(leg.Total)
 	} else if op.GetGet() != nil && leg.Found {
 		result.Item = itemOf(leg.Item)
+	} else if len(op.GetPut().GetKeyFields()) > 0 {
+		result.Key = new(string(leg.Key))
 	}
 	for _, item := range leg.Items {
 		result.Items = append(result.Items, itemOf(item))

@@ -2,11 +2,14 @@ package publicapi_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -74,6 +77,7 @@ func TestNewGuardsAwaitTheUpgrade(t *testing.T) {
 	c := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMaxVersion = int64(most) }})
 	requests := []string{
 		payWhen(`"before":` + future), `add {"key":"b","amount":1,"max":10}`, `transfer {"from":"a","to":"b","amount":1,"max":10}`,
+		`commit {"operations":[{"put":{"key_fields":[{"text":"t/"},{"commit_time":true}],"value":""}}]}`,
 	}
 	for _, r := range requests {
 		c.play(r, `503 "reason":"REFUSED"`, r, `503 and then \"seam upgrade\"`)
@@ -89,4 +93,78 @@ func TestNewGuardsAwaitTheUpgrade(t *testing.T) {
 	for _, r := range requests {
 		c.play(r, `200 timestamp`)
 	}
+}
+
+func TestComputedKeysSortAndNeverOverwrite(t *testing.T) {
+	const seq, add = `{"sequence_of":"a"}`, `{"add":{"key":"a","amount":1}}`
+	line := func(key string) string { return `{"put":{"key_fields":[` + key + `],"fields":[{"balance_of":"a"}]}}` }
+	pay := func(id string, puts ...string) string {
+		return `commit {"request_id":"` + id + `","operations":[` + add + "," + strings.Join(puts, ",") + `]}`
+	}
+	next := line(`{"text":"s/"},` + seq)
+	start(t, testcluster.Config{Nodes: 1}).play(
+		pay("1", next), `200 "key":"s/0000000000000000001"`,
+		pay("2", next, line(`{"text":"s/"},`+seq+`,{"text":"/fee"}`)), `200 "key":"s/0000000000000000002/fee"`,
+		pay("1", next), `200 "replayed":true,"results":[{"items":[]},{"items":[],"key":"s/0000000000000000001"}]`,
+		pay("1", line(`{"text":"s"},`+seq+`,{"text":"/"}`)), `400 REQUEST_ID_REUSED`,
+		`request-status?request_id=1&transaction=true`, `200 APPLIED`,
+		pay("3", line(`{"text":"t/"},{"commit_time":true},{"text":"/"},`+seq)), `200 /0000000000000000003"`,
+		`scan?prefix=s/&reverse=true&limit=1`, `200 "key":"s/0000000000000000002/fee","value":"2"`,
+		`scan?start=t/&end=t/`+future+`&reverse=true&limit=1`, `200 "value":"3"`,
+
+		pay("4", next, `{"put":{"key":"s/0000000000000000004","value":""}}`), `422 KEY_EXISTS`,
+		pay("5", next, line(`{"text":"s/"},{"sequence_of":"b"}`)), `400 no add in the same branch`,
+		pay("6", line(seq)), `400 begins with text`,
+		pay("7", line(`{"text":"s/"}`)), `400 needs a sequence number`,
+		pay("8", line(`{"text":"s/"},{"balance_of":"a"}`)), `400 the commit time or a sequence number`,
+		pay("9", line(`{"text":"`+strings.Repeat("s", client.MaxKeySize-18)+`"},`+seq)), `400 would have 4097 bytes`,
+		pay("10", next, `{"scan":{"prefix":"z"}}`), `400 no span`,
+		pay("11", `{"put":{"key":"k","key_fields":[{"text":"s/"},`+seq+`],"value":""}}`), `400 either a key or`,
+
+		`delete {"key":"a"}`, `200 "found":true`,
+		pay("12", next), `422 "reason":"KEY_EXISTS","message":"key \"s/0000000000000000001\"`,
+		pay("12", next), `422 "index":1,"replayed":true`,
+		`get?key=a`, `404 NOT_FOUND`,
+		`commit {"operations":[`+add+`,{"add":{"key":"b","amount":1}},`+next[:len(next)-2]+`}},`+line(`{"text":"s/"},{"sequence_of":"b"}`)+`]}`, `422 KEY_EXISTS`,
+		`commit {"operations":[`+add+`,{"add":{"key":"b","amount":1}},`+line(`{"text":"u/"},`+seq)+`,`+line(`{"text":"u/"},{"sequence_of":"b"}`)+`]}`, `422 "index":3`,
+	)
+}
+
+func TestComputedKeyStaysWithinTheCertificate(t *testing.T) {
+	c := start(t, testcluster.Config{Nodes: 1, Secure: true})
+	dir := t.TempDir()
+	must(t, certs.Issue(c.certsDir, dir, certs.Grant{Role: certs.Client, Name: "narrow", Prefixes: [][]byte{[]byte("s/"), []byte("t/1")}}))
+	config, err := certs.ClientTLS(dir)
+	must(t, err)
+	c.use(config)
+	stamp := func(text string) string {
+		return `commit {"operations":[{"put":{"key_fields":[` + text + `,{"commit_time":true},{"text":"s/"}],"value":""}}]}`
+	}
+	c.play(
+		stamp(`{"text":"s"},{"text":"/"}`), `200 succeeded`,
+		stamp(`{"text":"s"}`), `403 PERMISSION_DENIED`,
+		stamp(`{"text":"t/"}`), `403 PERMISSION_DENIED`,
+	)
+}
+
+func TestPayrollIsOneTransaction(t *testing.T) {
+	payroll := func(id string, payees int) string {
+		var b strings.Builder
+		fmt.Fprintf(&b, `commit {"request_id":%q,"balanced":true,"operations":[{"add":{"key":"firm","amount":%d,"min":0}}`, id, -payees)
+		for i := range payees {
+			fmt.Fprintf(&b, `,{"add":{"key":"p/%d","amount":1}},{"put":{"key_fields":[{"text":"s/%[1]d/"},{"sequence_of":"p/%[1]d"}],"fields":[{"balance_of":"p/%[1]d"}]}}`, i)
+		}
+		return b.String() + "]}"
+	}
+	const most = client.MaxKeys/2 - 1
+	start(t, testcluster.Config{Nodes: 1}).play(
+		`add {"key":"firm","amount":5000}`, `200 total`,
+		payroll("large", most+1), `400 more than 8192 keys`,
+		payroll("may", most), `200 "key":"s/4094/0000000000000000001"`,
+		payroll("may", most), `200 "replayed":true`,
+		payroll("june", most), `422 BELOW_MIN`,
+		`request-status?request_id=may&transaction=true`, `200 APPLIED`,
+		`get?key=firm`, `200 "value":"905"`,
+		`scan?prefix=s/4094/`, `200 "value":"1"`,
+	)
 }

@@ -32,7 +32,7 @@ func TestAFailedTransactionSaysWhyAndChangesNothing(t *testing.T) {
 	first := must(c.Commit(ctx, client.NewTxn().Add(a, 10).Add(z, math.MaxInt64).Put(text, []byte("hello")), client.RequestID(string(m))))
 	begun := func() *client.Txn { return client.NewTxn().Put(m, nil) }
 	wide := client.NewTxn()
-	for i := range client.MaxLegs + 1 {
+	for i := range client.MaxKeys + 1 {
 		wide.Put(key(fmt.Sprint(i)), nil)
 	}
 	const noLeg = -1

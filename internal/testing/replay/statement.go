@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/client"
@@ -30,6 +31,10 @@ type posting struct {
 	// entry is that entry's key, and the request ID.
 	entry string
 	adds  []add
+	// lines has each account's statement get a line by its sequence number, and stamped has one shared by all get a line by the commit time.
+	lines, stamped bool
+	// ceiling bounds its credits, and deadline its commit time, unless they are 0.
+	ceiling, deadline int64
 	// answers are those of its calls that got one. If any other left a doubt, it may have happened all the same.
 	answers []outcome
 	doubt   bool
@@ -51,8 +56,29 @@ func absentAt(leg int) string { return fmt.Sprintf("leg %d is absent", leg) }
 
 func shortAt(leg int, total int64) string { return fmt.Sprintf("leg %d has only %d", leg, total) }
 
+func fullAt(leg int, total int64) string { return fmt.Sprintf("leg %d has already %d", leg, total) }
+
+const (
+	tooLate     = "too late"
+	stampPrefix = statementPrefix + "entry/10/at/"
+)
+
+func linePrefix(account string) string { return account + "/line/" }
+
+// accounts returns those that get a line.
+func (p *posting) accounts() (list []string) {
+	for _, a := range p.adds {
+		if p.lines && !slices.Contains(list, a.account) {
+			list = append(list, a.account)
+		}
+	}
+	return list
+}
+
+func (p *posting) bounds(a add) bool { return p.ceiling != 0 && a.delta > 0 }
+
 func (p *posting) String() string {
-	return fmt.Sprintf("%s %+v, answered %v", p.entry, p.adds, p.answers)
+	return fmt.Sprintf("%s %+v up to %d before %d, answered %v", p.entry, p.adds, p.ceiling, p.deadline, p.answers)
 }
 
 // post sends a few postings at once, so that they share a batch.
@@ -77,6 +103,12 @@ func (c caller) postOne() {
 			a.mustExist = p.adds[i].mustExist
 		}
 		p.adds = append(p.adds, a)
+	}
+	if p.lines, p.stamped = c.IntN(2) == 0, c.IntN(4) == 0; c.IntN(4) == 0 {
+		p.ceiling = 1 + c.Int64N(300)
+	}
+	if c.IntN(6) == 0 {
+		p.deadline = c.client().Now() + int64(c.upTo(50*time.Millisecond))
 	}
 	for calls := 0; calls < 4 && (len(p.answers) == 0 || c.IntN(4) == 0) && c.now()-o.call < surelyKept; calls++ {
 		c.within(1+c.upTo(callTimeout>>c.IntN(9)), o, func(ctx context.Context) {
@@ -110,12 +142,29 @@ func (c caller) postByClient(ctx context.Context, p *posting) (outcome, error) {
 		if a.mustExist {
 			options = append(options, client.MustExist())
 		}
+		if p.bounds(a) {
+			options = append(options, client.Ceiling(p.ceiling))
+		}
 		key := []byte(a.account)
 		t.Add(key, a.delta, options...)
 		fields = append(fields, client.Text(" "), client.SequenceOf(key), client.Text(" "), client.BalanceOf(key))
 	}
-	r, err := c.cfg().Admin.Commit(ctx, t.PutEntry([]byte(p.entry), fields), client.RequestID(p.entry))
+	t.PutEntry([]byte(p.entry), fields)
+	for _, account := range p.accounts() {
+		t.PutLine([]client.Field{client.Text(linePrefix(account)), client.SequenceOf([]byte(account))}, []client.Field{client.Text(p.entry)})
+	}
+	if p.stamped {
+		t.PutLine([]client.Field{client.Text(stampPrefix), client.CommitTime()}, []client.Field{client.Text(p.entry)})
+	}
+	if p.deadline != 0 {
+		t.IfCommitTime(client.Before(p.deadline))
+	}
+	r, err := c.cfg().Admin.Commit(ctx, t, client.RequestID(p.entry))
 	switch leg, named := errors.AsType[*client.LegError](err); {
+	case named && leg.Err == client.ErrConditionFailed:
+		return outcome{r.Timestamp, tooLate}, nil
+	case named && leg.Err == client.ErrAboveCeiling:
+		return outcome{r.Timestamp, fullAt(leg.Leg, leg.Total)}, nil
 	case named && leg.Err == client.ErrAbsent:
 		return outcome{r.Timestamp, absentAt(leg.Leg)}, nil
 	case named && leg.Err == client.ErrBelowFloor:
@@ -133,13 +182,33 @@ func (c caller) postPublicly(ctx context.Context, p *posting) (outcome, error) {
 		if a.floor {
 			step.Min = new(int64(0))
 		}
+		if p.bounds(a) {
+			step.Max = &p.ceiling
+		}
 		t.Operations = append(t.Operations, &apipb.Operation{Kind: &apipb.Operation_Add_{Add: step}})
 		put.Fields = append(put.Fields, space, &field{Kind: &apipb.Operation_Field_SequenceOf{SequenceOf: a.account}},
 			space, &field{Kind: &apipb.Operation_Field_BalanceOf{BalanceOf: a.account}})
 	}
 	t.Operations = append(t.Operations, &apipb.Operation{Kind: &apipb.Operation_Put_{Put: put}})
+	line := func(prefix string, number *field) {
+		put := &apipb.Operation_Put{KeyFields: []*field{{Kind: &apipb.Operation_Field_Text{Text: prefix}}, number}, Value: &p.entry}
+		t.Operations = append(t.Operations, &apipb.Operation{Kind: &apipb.Operation_Put_{Put: put}})
+	}
+	for _, account := range p.accounts() {
+		line(linePrefix(account), &field{Kind: &apipb.Operation_Field_SequenceOf{SequenceOf: account}})
+	}
+	if p.stamped {
+		line(stampPrefix, put.Fields[0])
+	}
+	if p.deadline != 0 {
+		t.Conditions = []*apipb.Condition{{CommitTime: &apipb.Period{Before: &p.deadline}}}
+	}
 	r, err := c.commitPublicly(ctx, t)
 	switch e := reasonOf(err); e.GetReason() {
+	case apipb.Error_CONDITION_FAILED:
+		return outcome{e.GetTimestamp(), tooLate}, nil
+	case apipb.Error_ABOVE_MAX:
+		return outcome{e.GetTimestamp(), fullAt(int(e.GetIndex()), e.GetTotal())}, nil
 	case apipb.Error_KEY_ABSENT:
 		return outcome{e.GetTimestamp(), absentAt(int(e.GetIndex()))}, nil
 	case apipb.Error_BELOW_MIN:
@@ -158,6 +227,8 @@ type line struct {
 type audit struct {
 	statements map[string][]line
 	findings   []checker.Finding
+	// left has the rows that nothing has accounted for yet.
+	left map[string]row
 }
 
 func (a *audit) fail(format string, args ...any) {
@@ -166,7 +237,8 @@ func (a *audit) fail(format string, args ...any) {
 
 // judgePostings requires each account's entries to add up, and each decline to follow from them.
 func judgePostings(postings []*posting, rows []row) []checker.Finding {
-	a, left := &audit{statements: map[string][]line{}}, map[string]row{}
+	left := map[string]row{}
+	a := &audit{statements: map[string][]line{}, left: left}
 	for _, r := range rows {
 		left[r.key] = r
 	}
@@ -208,15 +280,31 @@ func (a *audit) enter(p *posting, entry row) {
 		n, _ := strconv.ParseInt(field, 10, 64)
 		numbers = append(numbers, n)
 	}
-	if len(p.answers) == 0 && !p.doubt || entry.version != 1 || len(numbers) != 1+2*len(p.adds) || numbers[0] != entry.modified {
+	if len(p.answers) == 0 && !p.doubt || entry.version != 1 || len(numbers) != 1+2*len(p.adds) || numbers[0] != entry.modified ||
+		p.deadline != 0 && entry.modified >= p.deadline {
 		a.fail("%v\nleft %s", p, entry.text(true))
 		return
 	}
 	for i, add := range p.adds {
 		if l := (line{numbers[0], numbers[1+2*i], numbers[2+2*i], p}); !slices.Contains(a.statements[add.account], l) {
 			a.statements[add.account] = append(a.statements[add.account], l)
+			if p.lines {
+				a.findLine(p, entry, linePrefix(add.account), l.sequence)
+			}
 		}
 	}
+	if p.stamped {
+		a.findLine(p, entry, stampPrefix, entry.modified)
+	}
+}
+
+// findLine requires the computed key that goes with a posting's entry.
+func (a *audit) findLine(p *posting, entry row, prefix string, number int64) {
+	key := fmt.Sprintf("%s%019d", prefix, number)
+	if got := a.left[key]; got != (row{key, p.entry, entry.modified, entry.modified, 1}) {
+		a.fail("%v\nleft %s under %s", p, got.text(true), key)
+	}
+	delete(a.left, key)
 }
 
 // addUp runs an account's adds in the order of their entries.
@@ -228,7 +316,7 @@ func (a *audit) addUp(account string, final row) {
 		for _, add := range l.of.adds {
 			if add.account == account {
 				balance += add.delta
-				sound = sound && (!add.floor || balance >= 0) && (!add.mustExist || last.of != nil)
+				sound = sound && (!add.floor || balance >= 0) && (!add.mustExist || last.of != nil) && (!l.of.bounds(add) || balance <= l.of.ceiling)
 			}
 		}
 		if !sound || balance != l.balance {
@@ -243,6 +331,9 @@ func (a *audit) addUp(account string, final row) {
 
 // declineAt returns why a posting is declined in the state before a timestamp, if it is.
 func (a *audit) declineAt(p *posting, ts int64) string {
+	if p.deadline != 0 && ts >= p.deadline {
+		return tooLate
+	}
 	moved := map[string]int64{}
 	for leg, add := range p.adds {
 		lines, total := a.statements[add.account], moved[add.account]
@@ -253,6 +344,8 @@ func (a *audit) declineAt(p *posting, ts int64) string {
 		}
 		if moved[add.account] += add.delta; add.floor && total+add.delta < 0 {
 			return shortAt(leg, total)
+		} else if p.bounds(add) && total+add.delta > p.ceiling {
+			return fullAt(leg, total)
 		}
 	}
 	return ""

@@ -32,6 +32,13 @@ func TestFlawedStatementsFail(t *testing.T) {
 		"a decline that opens an account":   func(b *books) { b.rows = append(b.rows, row{"b", "1", 40, 40, 1}) },
 		"a decline of the wrong leg":        func(b *books) { b.short.answers[0].decline = shortAt(0, 5) },
 		"a repeat with another answer":      func(b *books) { b.twice.answers[1].ts = 21 },
+		"a lost line":                       func(b *books) { b.opening.lines = true },
+		"a line under another time": func(b *books) {
+			b.opening.stamped, b.rows = true, append(b.rows, row{stampPrefix + "0000000000000000011", "e1", 10, 10, 1})
+		},
+		"a ceiling that is passed":          func(b *books) { b.opening.ceiling = 9 },
+		"a deadline that is passed":         func(b *books) { b.opening.deadline = 10 },
+		"a deadline that declines too soon": func(b *books) { b.short.deadline, b.short.answers[0].decline = 31, tooLate },
 		"a write that changed nothing":      func(b *books) { b.beside.doubt = false },
 	} {
 		b := newBooks()

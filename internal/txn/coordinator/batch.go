@@ -146,17 +146,24 @@ func (s *session) run(b *batch, t *Transaction) bool {
 		s.news = true
 		return false
 	}
+	if t.computes {
+		s.takeKeys(t)
+	}
 	if t.see(); t.plan.Timed() { // it shares no timestamp, so that does not depend on what it decides
-		t.run.Outcome.Timestamp = t.timestamp(false, s.clock)
+		t.run.Outcome.Timestamp = t.stamp(t.timestamp(false, s.clock))
 	}
 	goesAhead := t.run.Decide()
+	if t.run.LacksKey() {
+		return s.guessAgain(t)
+	}
 	if t.hasSpans && t.ownBytes() > mostBatchBytes {
 		if t.party.shared { // the others have cut its spans finer
 			return s.goAlone(t)
 		}
 		return t.fail(errTooLarge)
 	}
-	ts := t.timestamp(goesAhead, s.clock)
+	ts := t.stamp(t.timestamp(goesAhead, s.clock))
+	s.latest = max(s.latest, ts)
 	t.run.Outcome.Timestamp, t.ranAt, t.owed = ts, ts, 1
 	t.doubt = t.doubt || t.plan.Name >= 0 || t.plan.Writes()
 	for i := range t.uses {
@@ -234,6 +241,10 @@ func (t *Transaction) see() {
 	for i := range t.uses {
 		l := t.uses[i].slot
 		if l == nil {
+			continue
+		}
+		if t.computes && t.plan.Legs[i].IsComputed() {
+			t.run.SeeComputed(i, l.Key, l.cell.Live())
 			continue
 		}
 		t.run.See(i, l.Key, &l.cell)

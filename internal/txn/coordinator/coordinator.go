@@ -85,6 +85,8 @@ type Coordinator struct {
 type Stats struct {
 	// Transactions were decided in Batches. StoodBack counts the times that one gave up its locks to wait.
 	Transactions, Batches, StoodBack, LostSessions uint64
+	// WrongGuesses counts the times that one had all its locks but that of a computed key.
+	WrongGuesses uint64
 }
 
 // New returns a coordinator.

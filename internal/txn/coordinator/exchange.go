@@ -17,6 +17,8 @@ const (
 	stepBytes = 256 << 10
 	// Past mostHeldBytes of values, only the oldest transaction's are read, and those of up to smallValue.
 	mostHeldBytes, smallValue = 32 << 20, 256
+	// It fails if that takes the session past tooManyBytes, which 128 of the largest values do not.
+	tooManyBytes = 192 << 20
 )
 
 // A flight is an Exchange that is under way, or about to be.
@@ -296,6 +298,8 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory) {
 	size := len(g.Value) + len(g.Record) + len(g.Generated)
 	switch {
 	case g.Status == steps.Unread:
+	case size > smallValue && s.heldBytes+size > tooManyBytes && s.oldestNeeds(l):
+		s.oldest().fail(errTooLarge)
 	case size > smallValue && s.heldBytes+size > mostHeldBytes && !s.oldestNeeds(l):
 		s.putOff(l)
 	default:

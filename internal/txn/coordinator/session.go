@@ -54,6 +54,7 @@ type session struct {
 	drafts []*flight
 
 	rounds
+	guessing
 	// news is set if something has happened since the last turn. Otherwise the next is at wakeAt.
 	news   bool
 	wakeAt time.Duration

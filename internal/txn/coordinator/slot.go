@@ -38,6 +38,8 @@ type slot struct {
 	// excusedUntil is the deadline of a transaction that has kept it through a survey, however long that takes.
 	excusedUntil time.Duration
 
+	forecast forecast
+
 	lock
 	// part is to be sent until it has applied. That of a span goes to the range of from.
 	part, from []byte
@@ -148,7 +150,9 @@ func (s *session) giveUp(l *slot) {
 // clear forgets a lock, and keeps its room for changes unless that is large.
 func (s *session) clear(l *slot) {
 	const usual = 512
-	s.heldBytes -= l.bytes
+	if s.heldBytes -= l.bytes; l.has&steps.WantsItem != 0 {
+		l.forecast.known = l.cell.Version + 1
+	}
 	if l.lock = (lock{changes: l.changes[:0]}); cap(l.changes) > usual {
 		l.changes = nil
 	}

@@ -15,7 +15,12 @@ import (
 // mostClaims bounds each share's parties that are under way.
 const mostClaims = 32
 
-func extentOf(l *plan.Leg) steps.Extent { return steps.Extent{Key: l.Key, End: l.End} }
+func extentOf(l *plan.Leg) steps.Extent {
+	if l.IsComputed() {
+		return steps.Over(l.Reach())
+	}
+	return steps.Extent{Key: l.Key, End: l.End}
+}
 
 // claims are those of the transactions that a pass has come to so far.
 type claims struct {

@@ -29,8 +29,9 @@ type Transaction struct {
 	SurveyDeadline time.Duration
 
 	state
-	plan plan.Plan
-	run  plan.Run
+	plan  plan.Plan
+	run   plan.Run
+	guess guess
 }
 
 // state is all that is looked at before and after a transaction runs, in few cache lines.
@@ -44,6 +45,8 @@ type state struct {
 	pieces   []*slot
 	spans    cover
 	hasSpans bool
+	// computes is set if it has computed keys. Their uses have slots only while those are guessed.
+	computes bool
 	// stores says what room it needs, and inSpans what it must be told of a key in its spans.
 	stores, inSpans steps.Flags
 	waiting
@@ -80,7 +83,7 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 	if err := p.Make(request); err != nil {
 		return err
 	}
-	if p.Grows() {
+	if t.computes = p.Computes(); p.Grows() {
 		t.stores = steps.Grows
 	}
 	t.uses, t.weight = append(t.fewUses[:0], make([]use, len(p.Legs))...), p.Size+legBytes*len(p.Legs)

@@ -75,7 +75,7 @@ func (s *session) admit() {
 		} else if s.crowded && t.Deadline-s.now < s.patience() { // it would take the place of one that can finish
 			t.fail(errCrowded)
 		} else if !s.needsSilence(t) {
-			s.active, t.since, t.behind = append(s.active, t), s.now, false
+			s.active, t.since, t.behind, s.guesses = append(s.active, t), s.now, false, s.guesses || t.computes
 			s.room.take(t.Share, lingeringPerPlace, t.weight)
 		}
 	}
@@ -84,7 +84,7 @@ func (s *session) admit() {
 // needsSilence sends a transaction back if one of its legs meets a silent range.
 func (s *session) needsSilence(t *Transaction) bool {
 	for i := 0; len(s.silentStarts) > 0 && i < len(t.plan.Legs); i++ {
-		if key := s.silentKeyIn(extentOf(&t.plan.Legs[i])); key != nil {
+		if key := s.silentKeyIn(extentOf(&t.plan.Legs[i])); key != nil && !t.plan.Legs[i].IsComputed() {
 			return t.fail(&seampb.Error{Message: "a range of the transaction does not answer", WaitsFor: key})
 		}
 	}
@@ -111,10 +111,12 @@ func (s *session) markWanted() {
 	if s.spans {
 		s.alternate()
 	}
+	guesses := s.guesses
+	s.guesses, s.drafted = false, s.drafted+1
 	ahead := fetchAhead(s.active, (*Transaction).fetchState, (*Transaction).fetchToMark)
 	for i, t := range s.active {
 		ahead()
-		if !t.joined && t.notBefore > s.now {
+		if s.guesses = s.guesses || t.computes; !t.joined && t.notBefore > s.now {
 			s.wakeAt = min(s.wakeAt, t.notBefore)
 			continue
 		}
@@ -130,6 +132,9 @@ func (s *session) markWanted() {
 		} else if !t.joined {
 			s.join(t)
 		}
+		if guesses {
+			s.foresee(t)
+		}
 		var insists steps.Flags
 		if t.fencedFor > s.stretch(insistAfter) {
 			insists = steps.Insists
@@ -142,9 +147,11 @@ func (s *session) markWanted() {
 
 func (s *session) join(t *Transaction) {
 	t.joined, t.since, s.news = true, s.now, true
-	t.run.Begin(&t.plan)
+	if t.run.Begin(&t.plan); t.computes {
+		t.guess.at = 0
+	}
 	for i := range t.uses {
-		if l := &t.plan.Legs[i]; !l.IsSpan() {
+		if l := &t.plan.Legs[i]; !l.IsSpan() && !l.IsComputed() {
 			t.uses[i].slot = s.slotOf(t.uses[i].hash, l.Key)
 		}
 	}
@@ -291,10 +298,15 @@ func (s *session) turnAway(f *flight, e *seampb.Error) {
 
 // oldestNeeds reports whether a slot is one of the oldest transaction's that wants any.
 func (s *session) oldestNeeds(l *slot) bool {
+	t := s.oldest()
+	return t != nil && (slices.ContainsFunc(t.uses, func(u use) bool { return u.slot == l }) || slices.Contains(t.pieces, l))
+}
+
+func (s *session) oldest() *Transaction {
 	for _, t := range s.active {
 		if !t.done && t.joined {
-			return slices.ContainsFunc(t.uses, func(u use) bool { return u.slot == l }) || slices.Contains(t.pieces, l)
+			return t
 		}
 	}
-	return false
+	return nil
 }

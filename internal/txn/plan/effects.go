@@ -13,8 +13,13 @@ import (
 // Effects yields what an outcome has the transaction do to each key and span that its checks and steps name.
 func (p *Plan) Effects(outcome *seampb.Outcome) iter.Seq[steps.Effect] {
 	return func(yield func(steps.Effect) bool) {
-		var did [MaxLegs + 1]steps.Action // the request ID is one more
-		goesAhead := outcome.Declined() == nil
+		var room [MaxLegs + 1]steps.Action // the request ID is one more
+		did, goesAhead := append(room[:0], make([]steps.Action, len(p.Legs))...), outcome.Declined() == nil
+		for i := 0; goesAhead && i < len(outcome.Keys); i++ {
+			if !yield(steps.Effect{Extent: steps.Extent{Key: outcome.Keys[i]}, Did: steps.Wrote}) {
+				return
+			}
+		}
 		for _, s := range p.steps {
 			switch {
 			case !goesAhead || s.leg == noLeg || s.Kind == seampb.Step_READ || !outcome.Takes(s.guard):
@@ -27,11 +32,11 @@ func (p *Plan) Effects(outcome *seampb.Outcome) iter.Seq[steps.Effect] {
 		for i := range p.Legs {
 			l := &p.Legs[i]
 			named := l.IsSpan() || l.Writes || l.report != reportNothing || len(l.checks) > 0
-			if !named {
+			if !named || l.IsComputed() {
 				continue
 			}
 			e := steps.Effect{Extent: steps.Extent{Key: l.Key, End: l.End}, Did: did[i]}
-			for _, key := range p.putAnewIn(e, did[:]) {
+			for _, key := range p.putAnewIn(e, did) {
 				before := steps.Effect{Extent: steps.Extent{Key: e.Key, End: key}, Did: e.Did}
 				if e.Key = keys.Next(key); before.Valid() && !yield(before) {
 					return
@@ -59,7 +64,7 @@ func (p *Plan) putAnewIn(e steps.Effect, did []steps.Action) (put [][]byte) {
 func (p *Plan) EffectBytes() (size int) {
 	const each = 5 // two lengths, and the action
 	for i := range p.Legs {
-		size += len(p.Legs[i].Key) + len(p.Legs[i].End) + each
+		size += p.Legs[i].keyBytes() + each
 	}
 	return size
 }

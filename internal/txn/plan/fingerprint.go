@@ -44,7 +44,7 @@ func digestOf(t *seampb.Txn) uint64 {
 				b = appendNumbers(b, *s.Ceiling)
 			}
 			for _, h := range s.Placeholders {
-				b = appendNumbers(b, int64(h.GetKind()), int64(h.GetOffset()), hashOf(h.GetKey()))
+				b = appendNumbers(b, int64(h.GetKind())|flag(h.GetInKey())<<8, int64(h.GetOffset()), hashOf(h.GetKey()))
 			}
 			if s.Kind == seampb.Step_NESTED {
 				b = appendNumbers(b, int64(digestOf(s.Nested)))

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -22,16 +23,21 @@ var (
 )
 
 const (
-	// MaxLegs is how many different keys and spans a transaction may name.
-	MaxLegs = 128
-	// maxParts bounds its steps, and likewise its placeholders.
-	maxParts = 1024
+	// MaxKeys is how many different keys a transaction may name, and MaxLegs how many keys and spans if it has a span or is ordered.
+	MaxKeys, MaxLegs = 8192, 128
+	// maxSteps is enough for a transfer to each key. Only maxParts may be other than adds and puts, or be at all where MaxLegs holds.
+	maxSteps, maxParts = 2 * MaxKeys, 1024
+	maxPlaceholders    = 2 * maxSteps
+	// maxKeyBytes bounds its different keys together, since its record lists them.
+	maxKeyBytes = 1 << 20
 	// maxBytes is enough to swap the largest value for another.
 	maxBytes = 2*keys.MaxValueSize + 64<<10
 	// maxDigits is the most that a number takes as text.
 	maxDigits = 20
 	noLeg     = -1
 	usualLegs = 4
+	// A search of so many legs or steps goes by a map.
+	worthIndexing = 32
 )
 
 // A Plan is a valid transaction, cut into legs. It must not be copied.
@@ -50,6 +56,12 @@ type Plan struct {
 	// empty has the checks of spans that can have no keys, and times those of the commit time.
 	empty, times                 []check
 	blocks, checks, placeholders uint32
+	// others counts the steps that neither add nor put.
+	others uint32
+	// computes is set if some key is computed, and stamps if one has the commit time.
+	hasSpans, computes, stamps bool
+	// byKey has, counted from 1, the last leg of each key. It is nil while there are few.
+	byKey map[string]int32
 
 	fewLegs  [usualLegs]Leg
 	fewSteps [usualLegs]step
@@ -63,7 +75,11 @@ type Leg struct {
 	Writes        bool
 	adds, touches bool
 	report        report
-	checks        []check
+	// lastWrite counts from 1 to the last step that changes it, and alike to the leg before it that has the same Key.
+	lastWrite, alike int32
+	checks           []check
+	// numbers are what is inserted in a key that is computed. Key has only its text.
+	numbers []*seampb.Placeholder
 }
 
 // A report is what the result says of the items that a leg finds.
@@ -88,6 +104,8 @@ type step struct {
 	leg int
 	// block is the one that it nests, if any.
 	block uint32
+	// earlier is the leg's lastWrite before this step.
+	earlier int32
 	// It runs if every block listed here succeeds, and every one that is listed negated fails.
 	guard []int32
 }
@@ -100,7 +118,7 @@ func (l *Leg) Covers(key []byte) bool {
 	if l.IsSpan() {
 		return keys.Span{Start: l.Key, End: l.End}.Contains(key)
 	}
-	return bytes.Equal(l.Key, key)
+	return bytes.Equal(l.Key, key) && !l.IsComputed()
 }
 
 func invalid(format string, args ...any) error {
@@ -131,14 +149,37 @@ func (p *Plan) Make(t *seampb.Txn) error {
 	if err := p.addBlock(t, nil, 0); err != nil {
 		return err
 	}
-	if err := p.checkWrittenOnce(); err != nil {
+	if err := p.checkSizes(); err != nil {
+		return err
+	} else if err := p.checkWrittenOnce(); err != nil {
 		return err
 	}
 	if p.Size += int(p.placeholders) * maxDigits; len(t.RequestId) > 0 {
-		p.Name = p.legOf(t.RequestId, nil)
+		p.Name = p.legOf(t.RequestId, nil, nil)
 		p.Fingerprint = p.fingerprint()
 	} else if len(p.Legs) == 0 { // it still needs a timestamp
-		p.legOf([]byte{0}, nil)
+		p.legOf([]byte{0}, nil, nil)
+	}
+	return nil
+}
+
+// checkSizes keeps to short plans whatever takes time for each pair of legs.
+func (p *Plan) checkSizes() error {
+	short, keyBytes := p.hasSpans || p.Txn.Ordered, 0
+	for i := 0; (len(p.Legs) > MaxLegs || p.computes) && i < len(p.Legs); i++ {
+		keyBytes += p.Legs[i].keyBytes()
+	}
+	switch {
+	case short && p.computes:
+		return invalid("a transaction with a computed key can name no span")
+	case short && len(p.Legs) > MaxLegs:
+		return invalid("too many legs: the transaction names more than %d keys and spans", MaxLegs)
+	case short && len(p.steps) > maxParts:
+		return invalid("the transaction has more than %d steps", maxParts)
+	case keyBytes > maxKeyBytes:
+		return invalid("the transaction's keys have %d bytes together, and the limit is %d", keyBytes, maxKeyBytes)
+	case p.computes:
+		p.Size += keyBytes // the outcome has them too
 	}
 	return nil
 }
@@ -188,7 +229,7 @@ func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 		} else if !c.GetCondition().Known() {
 			return invalid("a check has no condition, or its target or relation is unknown")
 		}
-		leg, err := p.name(c.Key, c.End)
+		leg, err := p.name(c.Key, c.End, nil)
 		if err != nil {
 			return err
 		}
@@ -218,13 +259,17 @@ func (p *Plan) addTime(of *seampb.Check, c check) error {
 }
 
 // Timed reports whether what the transaction does depends on its timestamp. That must then be fixed before [Run.Decide].
-func (p *Plan) Timed() bool { return len(p.times) > 0 }
+func (p *Plan) Timed() bool { return len(p.times) > 0 || p.stamps }
 
 func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
+	beside := branch{steps: steps}
 	for _, s := range steps {
 		number := len(p.steps)
-		if p.steps = append(p.steps, step{Step: s, leg: noLeg, guard: guard}); number >= maxParts {
-			return invalid("the transaction has more than %d steps", maxParts)
+		if s.GetKind() != seampb.Step_ADD && s.GetKind() != seampb.Step_PUT {
+			p.others++
+		}
+		if p.steps = append(p.steps, step{Step: s, leg: noLeg, guard: guard}); number >= maxSteps || p.others > maxParts {
+			return invalid("the transaction has more than %d steps, or more than %d that neither add nor put", maxSteps, maxParts)
 		}
 		if s.GetKind() == seampb.Step_NESTED {
 			p.steps[number].block = p.blocks + 1
@@ -238,10 +283,11 @@ func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 		if err := checkStep(s); err != nil {
 			return err
 		}
-		if err := p.checkPlaceholders(s, steps); err != nil {
+		inKey, err := p.checkPlaceholders(s, &beside)
+		if err != nil {
 			return err
 		}
-		leg, err := p.name(s.Key, s.End)
+		leg, err := p.name(s.Key, s.End, inKey)
 		if err != nil {
 			return err
 		} else if leg == noLeg {
@@ -250,7 +296,9 @@ func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 		l := &p.Legs[leg]
 		p.steps[number].leg, l.report = leg, max(l.report, p.reportOf(s))
 		l.Writes, l.adds = l.Writes || s.Kind != seampb.Step_READ, l.adds || s.Kind == seampb.Step_ADD
-		l.touches = l.touches || s.Kind == seampb.Step_TOUCH
+		if l.touches = l.touches || s.Kind == seampb.Step_TOUCH; s.Kind != seampb.Step_READ {
+			p.steps[number].earlier, l.lastWrite = l.lastWrite, int32(number+1)
+		}
 	}
 	return nil
 }
@@ -275,26 +323,6 @@ func checkStep(s *seampb.Step) error {
 	return nil
 }
 
-func (p *Plan) checkPlaceholders(s *seampb.Step, beside []*seampb.Step) error {
-	if p.placeholders += uint32(len(s.Placeholders)); p.placeholders > maxParts {
-		return invalid("the transaction has more than %d placeholders", maxParts)
-	}
-	var offset uint32
-	for _, h := range s.Placeholders {
-		added := func(o *seampb.Step) bool { return o.GetKind() == seampb.Step_ADD && bytes.Equal(o.Key, h.Key) }
-		switch {
-		case h == nil || h.Kind < seampb.Placeholder_COMMIT_TIME || h.Kind > seampb.Placeholder_SEQUENCE:
-			return invalid("a placeholder is missing, or of an unknown kind")
-		case h.Offset < offset || int(h.Offset) > len(s.Value):
-			return invalid("a placeholder of %q is out of order, or beyond the value", s.Key)
-		case h.Kind != seampb.Placeholder_COMMIT_TIME && !slices.ContainsFunc(beside, added):
-			return invalid("the value of %q names the counter %q, and no add in the same branch does", s.Key, h.Key)
-		}
-		offset = h.Offset
-	}
-	return nil
-}
-
 // reportOf says what a step needs of its leg. What is too large for that can be read from the
 // history, except by a repeat, which may come later than that lasts (R32).
 func (p *Plan) reportOf(s *seampb.Step) report {
@@ -312,7 +340,7 @@ func (p *Plan) reportOf(s *seampb.Step) report {
 }
 
 // name returns the leg of a key or a span, or noLeg if that is an empty span.
-func (p *Plan) name(key, end []byte) (int, error) {
+func (p *Plan) name(key, end []byte, numbers []*seampb.Placeholder) (int, error) {
 	switch order := bytes.Compare(key, end); {
 	case end == nil && len(key) == 0:
 		return noLeg, invalid("the key is empty")
@@ -323,25 +351,53 @@ func (p *Plan) name(key, end []byte) (int, error) {
 	case len(end) > 0 && order == 0:
 		return noLeg, nil
 	}
-	leg := p.legOf(key, end)
-	if len(p.Legs) > MaxLegs {
-		return noLeg, invalid("too many legs: the transaction names more than %d keys and spans", MaxLegs)
+	leg := p.legOf(key, end, numbers)
+	if p.hasSpans = p.hasSpans || end != nil; len(p.Legs) > MaxKeys {
+		return noLeg, invalid("too many legs: the transaction names more than %d keys", MaxKeys)
 	}
 	return leg, nil
 }
 
-func (p *Plan) legOf(key, end []byte) int {
-	for i := range p.Legs {
-		if l := &p.Legs[i]; bytes.Equal(l.Key, key) && l.IsSpan() == (end != nil) && bytes.Equal(l.End, end) {
+// KeyLeg returns the leg of a key that is not computed, or a negative number.
+func (p *Plan) KeyLeg(key []byte) int { return p.find(key, nil, nil) }
+
+func (p *Plan) find(key, end []byte, numbers []*seampb.Placeholder) int {
+	is := func(l *Leg) bool {
+		return bytes.Equal(l.Key, key) && l.IsSpan() == (end != nil) && bytes.Equal(l.End, end) && slices.EqualFunc(l.numbers, numbers, (*seampb.Placeholder).EqualVT)
+	}
+	for i := 0; p.byKey == nil && i < len(p.Legs); i++ {
+		if is(&p.Legs[i]) {
 			return i
 		}
 	}
-	p.Legs = append(p.Legs, Leg{Key: key, End: end})
+	for i := p.byKey[string(key)]; i > 0; i = p.Legs[i-1].alike {
+		if is(&p.Legs[i-1]) {
+			return int(i - 1)
+		}
+	}
+	return noLeg
+}
+
+func (p *Plan) legOf(key, end []byte, numbers []*seampb.Placeholder) int {
+	if leg := p.find(key, end, numbers); leg != noLeg {
+		return leg
+	}
+	from := len(p.Legs)
+	if p.Legs = append(p.Legs, Leg{Key: key, End: end, numbers: numbers}); len(p.Legs) == worthIndexing {
+		p.byKey, from = make(map[string]int32, len(p.Txn.Then)), 0
+	}
+	for i := from; p.byKey != nil && i < len(p.Legs); i++ {
+		l := &p.Legs[i]
+		l.alike, p.byKey[string(l.Key)] = p.byKey[string(l.Key)], int32(i+1)
+	}
 	return len(p.Legs) - 1
 }
 
 // checkWrittenOnce makes sure that no key gets two versions at the transaction's one timestamp. Deletes make one, and so do adds.
 func (p *Plan) checkWrittenOnce() error {
+	if !p.hasSpans {
+		return p.checkKeysWrittenOnce()
+	}
 	for i, a := range p.steps {
 		for _, b := range p.steps[:i] {
 			if a.leg == noLeg || b.leg == noLeg || a.Kind == seampb.Step_READ || b.Kind == seampb.Step_READ ||
@@ -359,6 +415,31 @@ func (p *Plan) checkWrittenOnce() error {
 		}
 	}
 	return nil
+}
+
+// checkKeysWrittenOnce looks at no pair of adds, of which there may be millions.
+func (p *Plan) checkKeysWrittenOnce() error {
+	for i := range p.steps {
+		a := &p.steps[i]
+		if a.leg == noLeg || a.Kind == seampb.Step_READ || a.Kind == seampb.Step_ADD {
+			continue
+		}
+		for b := range p.writesOf(a.leg) {
+			if b != a && (a.Kind != seampb.Step_DELETE || b.Kind != seampb.Step_DELETE) && !exclusive(a.guard, b.guard) {
+				return invalid("the key %q is written twice", a.Key)
+			}
+		}
+	}
+	return nil
+}
+
+// writesOf yields the steps that change a leg, from the last.
+func (p *Plan) writesOf(leg int) iter.Seq[*step] {
+	return func(yield func(*step) bool) {
+		for i := p.Legs[leg].lastWrite; i > 0 && yield(&p.steps[i-1]); {
+			i = p.steps[i-1].earlier
+		}
+	}
 }
 
 // mayFollow reports whether two writes of a key are a put and a delete with no end, which etcd allows. They make one version at most.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"strconv"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -17,6 +18,10 @@ type reader struct {
 	decline     *seampb.Decline
 	block, step uint32
 	depth       uint32
+	// keys counts the outcome's that have been given out.
+	keys int
+	// added has, for each leg that reports, the sum of its adds so far.
+	added []int64
 }
 
 // Result says what an outcome means to the caller. A repeat gets the same from the record.
@@ -31,7 +36,20 @@ func (p *Plan) Result(outcome *seampb.Outcome, replayed bool) *seampb.TxnResult 
 
 // Changed reports whether an outcome has the transaction write a key.
 func (p *Plan) Changed(outcome *seampb.Outcome, key []byte) bool {
-	return outcome.Declined() == nil && slices.ContainsFunc(p.steps, func(s step) bool { return p.changes(s, outcome, key) })
+	if outcome.Declined() != nil {
+		return false
+	} else if p.hasSpans {
+		return slices.ContainsFunc(p.steps, func(s step) bool { return p.changes(s, outcome, key) })
+	}
+	leg := p.KeyLeg(key)
+	if leg != noLeg {
+		for s := range p.writesOf(leg) {
+			if outcome.Takes(s.guard) {
+				return true
+			}
+		}
+	}
+	return (leg == noLeg || !p.Legs[leg].Writes) && slices.ContainsFunc(outcome.Keys, func(k []byte) bool { return bytes.Equal(k, key) })
 }
 
 func (p *Plan) changes(s step, outcome *seampb.Outcome, key []byte) bool {
@@ -57,12 +75,17 @@ func (r *reader) results(steps []*seampb.Step) []*seampb.StepResult {
 		number, result := r.step, &results[i]
 		list[i] = result
 		r.step++
+		r.count(&r.steps[number])
 		switch leg := r.steps[number].leg; {
 		case s.Kind == seampb.Step_NESTED:
 			r.depth++
 			result.Nested = r.branch(s.Nested)
 			r.depth--
 		case leg == noLeg:
+		case s.ComputesKey():
+			if r.keys < len(r.outcome.Keys) && r.outcome.Takes(r.steps[number].guard) {
+				result.Key, r.keys = r.outcome.Keys[r.keys], r.keys+1
+			}
 		case r.reportOf(s) == reportNothing:
 			result.ValueOmitted = s.WantValue
 		case s.End != nil && (r.obstacle != nil || !r.outcome.Takes(r.steps[number].guard)): // its result is dropped, and no limit has counted it
@@ -73,9 +96,33 @@ func (r *reader) results(steps []*seampb.Step) []*seampb.StepResult {
 		}
 		if b := r.obstacle; b != nil && b.Step == number {
 			r.decline = &seampb.Decline{Reason: b.Reason, Key: s.Key, Step: uint32(i), Counter: b.Counter, Before: result.Before, Depth: r.depth}
+			if result.Key != nil {
+				r.decline.Key = result.Key
+			}
 		}
 	}
 	return list
+}
+
+func (r *reader) count(s *step) {
+	if s.Kind != seampb.Step_ADD || r.Legs[s.leg].report == reportNothing {
+		return
+	} else if r.added == nil {
+		r.added = make([]int64, len(r.Legs))
+	}
+	if r.outcome.Takes(s.guard) {
+		r.added[s.leg] += s.Delta
+	}
+}
+
+// sightingsFrom leaves out some of those of earlier legs. A long plan has no spans, so it sees each leg once, and in order.
+func (r *reader) sightingsFrom(leg int) []*seampb.Sighting {
+	all := r.outcome.Sightings
+	if len(r.Legs) <= MaxLegs+1 {
+		return all
+	}
+	i := sort.Search(len(all), func(i int) bool { return int(all[i].Leg) >= leg })
+	return all[i:min(i+1, len(all))]
 }
 
 func (r *reader) itemsOf(leg int) (items []*seampb.Item) {
@@ -91,7 +138,7 @@ func (r *reader) itemsOf(leg int) (items []*seampb.Item) {
 func (r *reader) report(number uint32, result *seampb.StepResult) {
 	var omitted int64
 	s := r.steps[number]
-	for _, seen := range r.outcome.Sightings {
+	for _, seen := range r.sightingsFrom(s.leg) {
 		if int(seen.Leg) == s.leg {
 			result.Before, result.ValueOmitted, omitted = seen.Item, seen.ValueOmitted && s.WantValue, seen.Counter
 		}
@@ -103,12 +150,7 @@ func (r *reader) report(number uint32, result *seampb.StepResult) {
 		return
 	}
 	counter, _ := strconv.ParseInt(string(result.Before.GetValue()), 10, 64) // absent or omitted is 0
-	result.Total = cmp.Or(counter, omitted)
-	for _, o := range r.steps[:number+1] {
-		if o.leg == s.leg && o.Kind == seampb.Step_ADD && r.outcome.Takes(o.guard) {
-			result.Total += o.Delta
-		}
-	}
+	result.Total = cmp.Or(counter, omitted) + r.added[s.leg]
 }
 
 func metadataOf(item *seampb.Item) *seampb.Item {

@@ -22,6 +22,9 @@ type Run struct {
 	few     [usualLegs]legRun
 	// seen is the weight of the sightings, and touched that of the values that it writes again.
 	seen, touched int
+	// created has the outcome's keys, if the plan is long.
+	created  map[string]bool
+	lacksKey bool
 }
 
 type legRun struct {
@@ -35,19 +38,26 @@ type legRun struct {
 	told   bool
 	// effect is the last step that changes the leg.
 	effect *seampb.Step
+	// key is set if it is computed.
+	key []byte
 }
 
 // Begin forgets any earlier run.
 func (r *Run) Begin(p *Plan) {
 	*r = Run{plan: p}
 	r.legs = append(r.few[:0], make([]legRun, len(p.Legs))...)
-	r.Outcome.Call = p.Txn.Call
+	if r.Outcome.Call = p.Txn.Call; p.computes && p.byKey != nil {
+		r.created = map[string]bool{}
+	}
 }
 
 // Needs says whether a run must be shown the metadata of a leg that is one key, and its value.
 func (p *Plan) Needs(leg int) (item, value bool) {
-	key := p.Legs[leg].Key
-	for i := range p.Legs {
+	key, first, limit := p.Legs[leg].Key, leg, leg+1
+	if p.hasSpans {
+		first, limit = 0, len(p.Legs)
+	}
+	for i := first; i < limit; i++ {
 		if l := &p.Legs[i]; i == leg || l.IsSpan() && l.Covers(key) {
 			item = item || l.IsSpan() || l.Writes || l.report != reportNothing || len(l.checks) > 0
 			value = value || l.NeedsValue()
@@ -183,6 +193,8 @@ func (r *Run) take(s step) (_ seampb.Decline_Reason, counter int64) {
 	l := &r.legs[s.leg]
 	if l.effect = s.Step; !l.live && (s.Kind == seampb.Step_TOUCH || s.MustExist) {
 		return seampb.Decline_ABSENT, 0
+	} else if s.ComputesKey() && !r.create(l) {
+		return seampb.Decline_EXISTS, 0
 	} else if s.Kind != seampb.Step_ADD {
 		return seampb.Decline_UNSPECIFIED, 0
 	}
@@ -205,11 +217,11 @@ func (r *Run) Change(leg int, room *[]byte) (_ seampb.Step_Kind, value []byte) {
 		*room = r.legs[leg].counter.Append(*room)
 	case s.GetKind() != seampb.Step_PUT:
 		return s.GetKind(), nil
-	case len(s.Placeholders) == 0:
+	case len(s.Placeholders) == len(r.plan.Legs[leg].numbers):
 		return s.Kind, s.Value
 	default:
 		var done uint32
-		for _, h := range s.Placeholders {
+		for _, h := range s.Placeholders[len(r.plan.Legs[leg].numbers):] {
 			*room, done = strconv.AppendInt(append(*room, s.Value[done:h.Offset]...), r.fill(h), 10), h.Offset
 		}
 		*room = append(*room, s.Value[done:]...)
@@ -240,7 +252,7 @@ func (r *Run) fill(h *seampb.Placeholder) int64 {
 	if h.Kind == seampb.Placeholder_COMMIT_TIME {
 		return r.Outcome.Timestamp
 	}
-	leg := &r.legs[r.plan.legOf(h.Key, nil)]
+	leg := &r.legs[r.plan.KeyLeg(h.Key)]
 	if h.Kind == seampb.Placeholder_BALANCE {
 		return leg.counter.Total
 	}

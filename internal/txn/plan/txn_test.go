@@ -22,31 +22,42 @@ func parse(t *testing.T, text string) *seampb.Txn {
 }
 
 func TestWhatIsInvalid(t *testing.T) {
-	puts := func(n int) (text string) {
+	puts := func(n int) string {
+		var text strings.Builder
 		for i := range n {
-			text += fmt.Sprintf(`then {kind: PUT key: "k%d"}`, i)
+			fmt.Fprintf(&text, `then {kind: PUT key: "k%d"}`, i)
 		}
-		return text
+		return text.String()
 	}
 	for text, want := range map[string]string{
-		puts(MaxLegs) + `request_id: "x"`:                                           "",
-		puts(MaxLegs + 1):                                                           "too many legs",
-		puts(1) + `then {kind: ADD key: "k0"}`:                                      "written twice",
-		puts(1) + `then {kind: DELETE key: "j" end: "l"}`:                           "written twice",
-		puts(1) + `then {kind: NESTED nested {otherwise {kind: DELETE key: "k0"}}}`: "written twice",
-		puts(1) + `otherwise {kind: PUT key: "k0"}`:                                 "",
-		`then {kind: DELETE key: "k"} then {kind: DELETE key: "j" end: "l"}`:        "",
-		`then {kind: PUT}`:                                                          "the key is empty",
-		`then {key: "b" end: "a"}`:                                                  "reversed",
-		`then {kind: PUT key: "a" end: "b"}`:                                        "only a read or a delete",
-		`then {kind: PUT key: "a" floor: 0}`:                                        "only an add",
-		`checks {key: "a"}`:                                                         "no condition",
-		`then {kind: NESTED}`:                                                       "missing",
-		`then {kind: NESTED nested {request_id: "x"}}`:                              "no request ID",
-		`then {kind: ADD key: "a"} then {kind: ADD key: "a"}`:                       "",
-		`then {kind: PUT key: "a" must_exist: true}`:                                "only an add",
-		`then {kind: ADD key: "a" placeholders {}}`:                                 "only a put",
-		`then {kind: PUT key: "j" placeholders {offset: 1}}`:                        "beyond the value",
+		puts(MaxLegs) + `request_id: "x"`:                                                             "",
+		puts(MaxKeys) + `request_id: "x"`:                                                             "",
+		puts(MaxKeys + 1):                                                                             "too many legs",
+		puts(MaxKeys) + `then {kind: DELETE key: "k77"}`:                                              "written twice",
+		strings.Repeat(`then {key: "k"}`, maxParts+1):                                                 "neither add nor put",
+		`then {kind: PUT key: "s/" placeholders {in_key: true}}`:                                      "begins with text",
+		`then {kind: PUT key: "s/" placeholders {} placeholders {in_key: true offset: 2}}`:            "out of order",
+		`then {kind: PUT key: "s/" placeholders {in_key: true offset: 3}}`:                            "out of order",
+		`then {kind: PUT key: "s/" placeholders {in_key: true offset: 2}} then {kind: PUT key: "s/"}`: "",
+		`then {kind: PUT key: "s/" placeholders {in_key: true offset: 2}} then {key: "a" end: "b"}`:   "no span",
+		strings.Repeat(`then {kind: PUT key: "s/" placeholders {in_key: true offset: 2}}`, 2):         "written twice",
+		puts(MaxLegs) + `then {key: "a" end: "b"}`:                                                    "too many legs",
+		puts(1) + `then {kind: ADD key: "k0"}`:                                                        "written twice",
+		puts(1) + `then {kind: DELETE key: "j" end: "l"}`:                                             "written twice",
+		puts(1) + `then {kind: NESTED nested {otherwise {kind: DELETE key: "k0"}}}`:                   "written twice",
+		puts(1) + `otherwise {kind: PUT key: "k0"}`:                                                   "",
+		`then {kind: DELETE key: "k"} then {kind: DELETE key: "j" end: "l"}`:                          "",
+		`then {kind: PUT}`:                                    "the key is empty",
+		`then {key: "b" end: "a"}`:                            "reversed",
+		`then {kind: PUT key: "a" end: "b"}`:                  "only a read or a delete",
+		`then {kind: PUT key: "a" floor: 0}`:                  "only an add",
+		`checks {key: "a"}`:                                   "no condition",
+		`then {kind: NESTED}`:                                 "missing",
+		`then {kind: NESTED nested {request_id: "x"}}`:        "no request ID",
+		`then {kind: ADD key: "a"} then {kind: ADD key: "a"}`: "",
+		`then {kind: PUT key: "a" must_exist: true}`:          "only an add",
+		`then {kind: ADD key: "a" placeholders {}}`:           "only a put",
+		`then {kind: PUT key: "j" placeholders {offset: 1}}`:  "beyond the value",
 		`then {kind: PUT key: "j" placeholders {kind: BALANCE key: "a"}} otherwise {kind: ADD key: "a"}`: "no add in the same branch",
 		`date: 5`: "needs a request ID",
 	} {
