@@ -49,7 +49,7 @@ func TestAFailedTransactionSaysWhyAndChangesNothing(t *testing.T) {
 		"condition":      {begun().If(a, client.VersionIs(1)).PutIfAbsent(text, nil), "", client.ErrConditionFailed, 2, "text"},
 		"span":           {begun().IfSpan(key("n"), key("zz"), client.VersionIs(0)), "", client.ErrConditionFailed, 1, "condition"},
 		"else declines":  {begun().If(a, client.VersionIs(0)).Else().Put(m, nil).Add(a, -11, client.Floor(0)), "", client.ErrBelowFloor, 3, "floor"},
-		"too many legs":  {wide, "", client.ErrInvalid, noLeg, "128"},
+		"too many legs":  {wide, "", client.ErrInvalid, noLeg, "8192"},
 		"written twice":  {begun().Add(a, 1).Delete(m), "", client.ErrInvalid, noLeg, "twice"},
 		"to itself":      {begun().Transfer(a, a, 1), "", client.ErrInvalid, noLeg, "twice"},
 		"in a span":      {begun().DeleteSpan(a, z), "", client.ErrInvalid, noLeg, "twice"},
