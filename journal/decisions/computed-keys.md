@@ -1,41 +1,45 @@
 # Keys that hold a sequence number or the commit time
 
-**This is a design and a model. It is not built yet.**
-
 ## The problem
 
-A statement should come out of a scan in order. Today only a line's value can hold its account's sequence number, and in one trial 145 of 200 lines were out of place.
+A statement should come out of a scan in order. Only a line's value could hold its account's sequence number, and in one trial 145 of 200 lines were out of place.
 The key should hold the number, or the commit time. But a transaction locks its keys before it runs, and it learns those only as it runs.
+It must also not overwrite a line. A counter that is deleted or imported starts its numbers again, and an append-only certificate could aim its own counter's numbers at another's statement.
 
 ## The options
 
-None of them has been timed.
+Only the last was built, so the costs of the others are estimates from the code.
 
 | option | what is wrong with it |
 | --- | --- |
-| Let the account's lock stand for its lines | The lines' range knows of no lock, so its resolved timestamp moves on. A line then lands beneath it, and a feed or a backup misses it. The model shows this even if the line is written at the instant of the Commit. |
-| Lock the account, and then the key | It is right for a number, but holds a hot account for one more commit. For a time it is circular: the Lock can raise the timestamp, which changes the key. |
+| Let the account's lock stand for its lines | The lines' range knows of no lock, so its resolved timestamp moves on. A line then lands beneath it, and a feed or a backup misses it. The model shows this. |
 | Write under a fixed key, and rename it later | Readers and feeds see both keys. |
-| Lock the whole prefix | It is right, but takes every range of a long statement, and stops reads of old pages. |
-| **Lock the prefix's tail** | Chosen. |
+| Lock the prefix's tail, as a transaction's span | This was the first choice, and `lines_test.go` models it. But spans go through parties, of which a caller has 32 in a round. That is a few thousand payments a second. |
+| Lock the tail with a slot of its own, which transactions use in turn | It needs puts in a span's part, a part that a split divides while its slot is locked again, and a piece in doubt for each such lock that a salvage drops. Worst, to see that the key is new, the range must seek backwards through every level of its tables, with no filter, while it applies the entry. |
+| **Guess the key, and lock it like any other** | Chosen. |
+
+The first design had turned the last one down, for two reasons that proved wrong.
+
+- *"It holds a hot account for one more commit."* A hot account's version is known from the last batch, so its lines are locked in the same round as the account. Only a cold account pays, and nobody waits for that.
+- *"For a time it is circular, since the Lock raises the timestamp."* Any timestamp above the grants will do. A grant is taken when the leader proposes, and comes back a commit later.
+  So a time that is one step ahead of the clock is above the grant, and has passed by the time that the transaction runs.
 
 ## The rules
 
-1. The transaction locks a span, from a guess at its key to the end of the text that precedes the first computed field. It asks for that with its other locks. The guess is the last number that the coordinator saw,
-   or a recent closed timestamp. With no guess, it locks the whole prefix.
-2. Its timestamp is later than that span's grants and earlier uses, as for any key. It computes the key after that, so nothing is circular. Two lines under one prefix therefore never have the same commit time, and R29 does not apply to them.
-3. If the key is not under a lock that the session holds, the transaction does not run. It locks a wider span and tries again. So no answer depends on the guess.
-4. The line goes in the part of the piece that holds it. The other pieces may be given up at once, since nothing in them was read.
+1. Each draft goes through the waiting transactions in the order in which they will run, and forecasts each key's version and last timestamp. From those it guesses the computed keys, and asks for their locks with the rest.
+2. A transaction computes its keys again as it runs. It may use any such key that the session has locked, so a decline leaves the next number to the next payment. If one is not locked it does not run, and keeps its other locks.
+3. It takes the time that was chosen only if that is above every grant and use of its keys, and not far ahead of its ranges' clocks. After a wrong time it goes by those clocks, and its lead doubles, up to 200 ms.
+4. A key that has a value declines it, as does one that it would write twice.
+5. Its outcome lists the keys, so a repeat returns them, and R32's proof asks about them.
 
-Gets, scans, fences, feeds and the resolved timestamp need no new rule, because they meet an ordinary span lock (R26 to R28). A sequence number is a read of the account, so it needs an exclusive lock there, and not an [add lock](add-locks.md).
+No range, stored lock or part has changed, so R25 to R33 hold as they did, and the model of sessions covers it. `TestStatementsComeOutInOrder` puts it through the simulator's storms, and the `replay` storms through real ones.
 
-The coordinator does change. Today a transaction can only empty a piece, and a party shares one. A piece's part must also carry puts, and a key that another transaction names inside the span must see them.
-A request's record must list the computed key, so that a repeat can return it and R32's proof can ask about it. Permissions and the limit on a key's length can be checked beforehand, from the prefix and the fields' fixed widths.
+A number takes 19 digits, so that a program can make the bound of a scan from a timestamp with no padding.
 
-## The model
+## What is left
 
-`lines_test.go` in `internal/testing/model/sessions` has an account, and a statement of two keys in two ranges. Its scenarios put lines beside a scan, a get, a plain write, a merge, a fast clock and changes of leader.
-[add-locks](add-locks.md#the-model) has their states. The one with two sessions was not searched to its end. A check fails without the lock of rule 1, without the grants of rule 2, and without rule 3.
-
-A span is modelled as a lock on each of its two keys. So it leaves out a piece that a split divides, a party's order within one piece, repeats, conditions on the computed key, and a counter that is deleted and starts its numbers again.
-That last case would overwrite old lines, so such a put should fail if its key exists. It is then a read of that key, which the lock covers.
+- A transaction with a computed key may name no span, since the key could fall in its own piece.
+- If text that differs follows the number, one payment's key is of no use to another. Each decline then costs those behind it a round.
+- A time in a key keeps its transaction from sharing a version of a hot counter, and from add locks.
+- If leaders take over 200 ms longer than usual to propose, lines by time wait while other transactions go on.
+- A cold account's version could be remembered after its lock has gone, which would save its round.
