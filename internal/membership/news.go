@@ -192,6 +192,7 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 			idle.Reset(sleep.OnGrid(newsIdle))
 		}
 		if len(news.Routes) == routesPerMessage {
+			overdue = true // the receiver waits for one that is not full
 			continue
 		} else if len(news.Routes)+len(news.Records) > 0 {
 			sleep.About(ctx, min(max(time.Duration(stores)*pausePerStore, leastNewsPause), longestNewsPause))
@@ -210,27 +211,43 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 	}
 }
 
+// mostUnlearned bounds the routes that a connection keeps from the directory.
+const mostUnlearned = 1 << 19
+
+// receiveNews learns a long run of routes in a few large steps, which grow with the directory.
 func (m *Membership) receiveNews(c *transport.Conn, told *told) {
+	var routes []*seampb.Route
+	var reached *Cursor
+	learn := func() {
+		m.cfg.Directory.LearnAll(routes)
+		routes = nil
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.cursors[c.Peer.Store] = reached
+	}
 	for {
 		news := new(News)
 		c.SetDeadline(time.Now().Add(newsTimeout))
 		if c.Receive(news, maxNews) != nil {
+			if len(routes) > 0 {
+				learn()
+			}
 			return
 		}
 		// Records first, so that a store has an address by the time a route names it.
 		m.hear(news.Records)
 		told.note(news.Routes)
-		for _, route := range news.Routes {
-			if route.Range != nil {
-				m.cfg.Directory.Learn(route)
-			}
+		routes, reached = append(routes, slices.DeleteFunc(slices.Clone(news.Routes), m.cfg.Directory.Knows)...), news.Reached
+		last := len(news.Routes) < routesPerMessage
+		if last || len(routes) >= min(m.cfg.Directory.Len(), mostUnlearned) {
+			learn()
 		}
 		m.compareAlive(place{c.Peer.Store, c.Peer.Addr}, news.Alive)
-		m.mu.Lock()
-		if m.cursors[c.Peer.Store] = news.Reached; len(news.Routes) < routesPerMessage {
+		if last {
+			m.mu.Lock()
 			m.informedBy[c.Peer.Store] = true
+			m.mu.Unlock()
 		}
-		m.mu.Unlock()
 	}
 }
 

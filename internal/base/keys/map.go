@@ -8,22 +8,23 @@ import (
 	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
-// leafSize is the most pieces in a leaf. A change copies one or two leaves and
-// the list of leaves.
-const leafSize = 64
+// A leaf has at most leafSize pieces, and a branch at most branchSize children. A change copies a node or two on each level.
+const leafSize, branchSize = 64, 256
 
 // A Map is an immutable cut of the whole keyspace into pieces, each with a value.
 //
-// Every request looks up a key, at the client and at the store, and what that costs
-// is cache misses. So the map has two levels, each with its keys packed side by side.
+// Every request looks up a key, at the client and at the store, and what that costs is cache misses. So the map is
+// a shallow tree, with each node's keys packed side by side. Two levels hold about 10,000 pieces, and three 2 million.
 type Map[V any] struct {
-	firsts packedKeys // where each leaf starts
-	leaves []*leaf[V]
+	root   node[V]
+	height int // the levels of branches
 }
 
-type leaf[V any] struct {
-	starts packedKeys
-	values []V
+// A node is a leaf, with a value for each start, or a branch, with a child for each.
+type node[V any] struct {
+	starts   packedKeys
+	values   []V
+	children []*node[V]
 }
 
 // A Piece is a span and its value.
@@ -36,37 +37,80 @@ type Piece[V any] struct {
 func NewMap[V any]() *Map[V] { return MapOf([]Piece[V]{{}}) }
 
 // MapOf returns a map of pieces that are in order, of which the first begins the keyspace. Each ends where the next starts.
-func MapOf[V any](pieces []Piece[V]) *Map[V] { return mapOf(leavesOf(pieces)) }
-
-func mapOf[V any](leaves []*leaf[V]) *Map[V] {
-	return &Map[V]{pack(len(leaves), func(i int) []byte { return leaves[i].starts.at(0) }), leaves}
+func MapOf[V any](pieces []Piece[V]) *Map[V] {
+	return mapOf(leavesOf(valuesOf(pieces), func(i int) []byte { return pieces[i].Start }), 0)
 }
 
-// leavesOf spreads adjacent pieces evenly over as few leaves as hold them.
-func leavesOf[V any](pieces []Piece[V]) (leaves []*leaf[V]) {
-	count := (len(pieces) + leafSize - 1) / leafSize
-	for chunk := range slices.Chunk(pieces, (len(pieces)+count-1)/count) {
-		l := &leaf[V]{pack(len(chunk), func(i int) []byte { return chunk[i].Start }), make([]V, len(chunk))}
-		for i, p := range chunk {
-			l.values[i] = p.Value
+func valuesOf[V any](pieces []Piece[V]) []V {
+	values := make([]V, len(pieces))
+	for i, p := range pieces {
+		values[i] = p.Value
+	}
+	return values
+}
+
+// mapOf puts one root over the nodes of a level.
+func mapOf[V any](level []*node[V], height int) *Map[V] {
+	for ; len(level) > 1; height++ {
+		level = branchesOf(level)
+	}
+	for ; len(level[0].children) == 1; height-- {
+		level = level[0].children
+	}
+	return &Map[V]{*level[0], height}
+}
+
+// evenly cuts n things into as few runs of at most size as hold them.
+func evenly(n, size int) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		for i, runs := 0, (n+size-1)/size; i < runs && yield(n*i/runs, n*(i+1)/runs); {
+			i++
 		}
-		leaves = append(leaves, l)
+	}
+}
+
+func leavesOf[V any](values []V, start func(int) []byte) (leaves []*node[V]) {
+	for from, to := range evenly(len(values), leafSize) {
+		leaves = append(leaves, &node[V]{starts: pack(to-from, func(i int) []byte { return start(from + i) }), values: own(values, from, to)})
 	}
 	return leaves
 }
 
+func branchesOf[V any](children []*node[V]) (branches []*node[V]) {
+	for from, to := range evenly(len(children), branchSize) {
+		branches = append(branches, &node[V]{starts: pack(to-from, func(i int) []byte { return children[from+i].starts.at(0) }), children: own(children, from, to)})
+	}
+	return branches
+}
+
+// own returns a part of a list that does not keep the rest alive.
+func own[T any](list []T, from, to int) []T {
+	if to-from == len(list) {
+		return list
+	}
+	return slices.Clone(list[from:to])
+}
+
+func (x *Map[V]) leafOf(key []byte) *node[V] {
+	n := &x.root
+	for range x.height {
+		n = n.children[n.starts.floor(key, false)]
+	}
+	return n
+}
+
 // At returns the value of a key.
 func (x *Map[V]) At(key []byte) V {
-	l := x.leaves[x.firsts.floor(key, false)]
+	l := x.leafOf(key)
 	return l.values[l.starts.floor(key, false)]
 }
 
 // AtEach is At for a few keys, whose waits for memory overlap.
 func (x *Map[V]) AtEach(keys [][]byte, values []V) {
-	var few [16]*leaf[V]
+	var few [16]*node[V]
 	leaves := few[:0]
 	for _, key := range keys {
-		l := x.leaves[x.firsts.floor(key, false)]
+		l := x.leafOf(key)
 		prefetch.Value(l)
 		leaves = append(leaves, l)
 	}
@@ -87,73 +131,122 @@ func (x *Map[V]) AtEach(keys [][]byte, values []V) {
 
 // Before returns the piece that holds the keys just before the end of a span.
 func (x *Map[V]) Before(key []byte) Piece[V] {
-	if last := len(x.leaves) - 1; len(key) == 0 {
-		return x.piece(last, len(x.leaves[last].values)-1)
+	var end []byte
+	for n := &x.root; ; {
+		i := n.lastBefore(key)
+		if end = n.endOf(i, end); n.children == nil {
+			return Piece[V]{Span{n.starts.at(i), end}, n.values[i]}
+		}
+		n = n.children[i]
 	}
-	i := x.firsts.floor(key, true)
-	return x.piece(i, x.leaves[i].starts.floor(key, true))
 }
 
-// piece returns the j-th piece of the i-th leaf.
-func (x *Map[V]) piece(i, j int) Piece[V] {
-	l := x.leaves[i]
-	if j+1 == len(l.values) {
-		return Piece[V]{Span{l.starts.at(j), x.end(i)}, l.values[j]}
+func (n *node[V]) len() int { return len(n.starts.heads) }
+
+// lastBefore finds the last start before the end of a span.
+func (n *node[V]) lastBefore(end []byte) int {
+	if len(end) == 0 {
+		return n.len() - 1
 	}
-	return Piece[V]{Span{l.starts.at(j), l.starts.at(j + 1)}, l.values[j]}
+	return n.starts.floor(end, true)
 }
 
-// end returns where the i-th leaf ends.
-func (x *Map[V]) end(i int) []byte {
-	if i+1 == len(x.leaves) {
-		return nil
+// endOf returns where the i-th piece or child ends, given where the node does.
+func (n *node[V]) endOf(i int, end []byte) []byte {
+	if i+1 == n.len() {
+		return end
 	}
-	return x.firsts.at(i + 1)
+	return n.starts.at(i + 1)
 }
 
 // Overlapping yields, whole and in order, the pieces that overlap a span.
 func (x *Map[V]) Overlapping(span Span) iter.Seq[Piece[V]] {
 	return func(yield func(Piece[V]) bool) {
-		i := x.firsts.floor(span.Start, false)
-		for j := x.leaves[i].starts.floor(span.Start, false); i < len(x.leaves); i, j = i+1, 0 {
-			for ; j < len(x.leaves[i].values); j++ {
-				if p := x.piece(i, j); !Before(p.Start, span.End) || !yield(p) {
+		for key := span.Start; ; {
+			l, end := x.leafAndEnd(key)
+			for i := l.starts.floor(key, false); i < l.len(); i++ {
+				if p := (Piece[V]{Span{l.starts.at(i), l.endOf(i, end)}, l.values[i]}); !Before(p.Start, span.End) || !yield(p) {
 					return
 				}
+			}
+			if key = end; len(end) == 0 {
+				return
 			}
 		}
 	}
 }
 
+func (x *Map[V]) leafAndEnd(key []byte) (n *node[V], end []byte) {
+	n = &x.root
+	for range x.height {
+		i := n.starts.floor(key, false)
+		n, end = n.children[i], n.endOf(i, end)
+	}
+	return n, end
+}
+
 // With returns a map in which the pieces that overlap span have been replaced
 // by others, which cover the same keys.
 func (x *Map[V]) With(span Span, replacement []Piece[V]) *Map[V] {
-	first, last := x.firsts.floor(span.Start, false), len(x.leaves)-1
-	if j := x.leaves[first].starts.floor(span.Start, false); len(replacement) == 1 && x.piece(first, j).Covers(replacement[0].Span) {
-		l, leaves := *x.leaves[first], slices.Clone(x.leaves) // only a value changes, as when a range gets a new leader
-		l.values, leaves[first] = slices.Clone(l.values), &l
-		l.values[j] = replacement[0].Value
-		return &Map[V]{x.firsts, leaves}
+	return mapOf(x.root.with(span, replacement), x.height)
+}
+
+// with returns the nodes that take a node's place, if any. It has pieces in the span, and the replacement goes where the first was.
+func (n *node[V]) with(span Span, replacement []Piece[V]) []*node[V] {
+	first, last := n.starts.floor(span.Start, false), n.lastBefore(span.End)
+	if n.children == nil {
+		values := slices.Concat(n.values[:first], valuesOf(replacement), n.values[last+1:])
+		if first == last && len(replacement) == 1 && bytes.Equal(replacement[0].Start, n.starts.at(first)) { // as when a range gets a new leader
+			return []*node[V]{{starts: n.starts, values: values}}
+		}
+		return leavesOf(values, func(i int) []byte {
+			if i < first {
+				return n.starts.at(i)
+			} else if i -= first; i < len(replacement) {
+				return replacement[i].Start
+			}
+			return n.starts.at(last + 1 + i - len(replacement))
+		})
 	}
-	if len(span.End) > 0 {
-		last = x.firsts.floor(span.End, true)
+	changed := n.children[first].with(span, replacement)
+	if last > first {
+		changed = append(changed, n.children[last].with(span, nil)...)
 	}
-	if last+1 < len(x.leaves) && len(x.leaves[last].values) < leafSize/4 {
-		last++ // so that leaves that have shrunk do not pile up
+	if slices.ContainsFunc(changed, (*node[V]).shrunk) { // so that such nodes do not pile up
+		if last+1 < n.len() {
+			last++
+			changed = append(changed, n.children[last])
+		} else if first > 0 {
+			first--
+			changed = slices.Insert(changed, 0, n.children[first])
+		}
+		changed = respread(changed)
 	}
-	pieces := make([]Piece[V], 0, leafSize+len(replacement))
-	for p := range x.Overlapping(Span{Start: x.firsts.at(first), End: x.end(last)}) {
-		if p.Overlaps(span) {
-			pieces, replacement = append(pieces, replacement...), nil
-		} else {
-			pieces = append(pieces, p)
+	children := slices.Concat(n.children[:first], changed, n.children[last+1:])
+	if first == last && len(changed) == 1 && bytes.Equal(changed[0].starts.at(0), n.starts.at(first)) {
+		return []*node[V]{{starts: n.starts, children: children}}
+	}
+	return branchesOf(children)
+}
+
+func (n *node[V]) shrunk() bool {
+	return len(n.values) < leafSize/4 && len(n.children) < branchSize/4
+}
+
+// respread shares out evenly what some neighbors hold.
+func respread[V any](neighbors []*node[V]) []*node[V] {
+	var all node[V]
+	var starts [][]byte
+	for _, n := range neighbors {
+		all.values, all.children = append(all.values, n.values...), append(all.children, n.children...)
+		for i := range n.values {
+			starts = append(starts, n.starts.at(i))
 		}
 	}
-	leaves := slices.Concat(x.leaves[:first], leavesOf(pieces), x.leaves[last+1:])
-	if first == last && len(leaves) == len(x.leaves) {
-		return &Map[V]{x.firsts, leaves}
+	if all.children != nil {
+		return branchesOf(all.children)
 	}
-	return mapOf(leaves)
+	return leavesOf(all.values, func(i int) []byte { return starts[i] })
 }
 
 // Assign returns a map in which span is one piece, and the pieces that it cuts keep their rest.

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -34,7 +35,53 @@ func TestMapAgreesWithAModelAndShrinks(t *testing.T) {
 			}
 		}
 	}
-	if len(m.leaves) > 4 {
-		t.Errorf("%d leaves are left", len(m.leaves))
+	if m.height > 1 || len(m.root.children) > 4 {
+		t.Errorf("%d leaves are left, under %d levels", len(m.root.children), m.height)
+	}
+}
+
+func TestDeepMapAgreesWithAModelAndShrinks(t *testing.T) {
+	const n = 100_000
+	key := func(i int) []byte {
+		if i == 0 || i == n {
+			return nil
+		}
+		return fmt.Appendf(nil, "%06d", i)
+	}
+	m, model, rnd := NewMap[int](), make([]int, n), rand.New(rand.NewPCG(3, 4))
+	step := 0
+	assign := func(times, longest int) {
+		for range times {
+			step++
+			from := rnd.IntN(n)
+			to := min(from+1+rnd.IntN(longest), n)
+			m = m.Assign(Span{key(from), key(to)}, step)
+			for i := from; i < to; i++ {
+				model[i] = step
+			}
+		}
+		i := 0
+		for p := range m.Overlapping(Span{}) {
+			if !bytes.Equal(p.Start, key(i)) || m.At(p.Start) != model[i] || p.Value != model[i] || m.Before(p.End).Value != p.Value {
+				t.Fatalf("step %d: the piece at key %d is %v", step, i, p)
+			}
+			for i++; !bytes.Equal(p.End, key(i)); i++ {
+				if model[i] != p.Value {
+					t.Fatalf("step %d: key %d is in %v", step, i, p)
+				}
+			}
+		}
+		if i != n {
+			t.Fatalf("step %d: the pieces end at key %d", step, i)
+		}
+	}
+	if assign(40_000, 1); m.height != 2 {
+		t.Fatalf("it has %d levels of branches", m.height)
+	}
+	for _, longest := range []int{100, 100, 1000, 1000, 10_000, 30_000, n} {
+		assign(30, longest)
+	}
+	if m.height > 1 {
+		t.Errorf("%d levels of branches are left", m.height)
 	}
 }

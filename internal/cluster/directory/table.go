@@ -90,34 +90,99 @@ func Newer(a, b *seampb.Route) bool {
 // reports whether there were any. It ignores a route that holds no keys, or
 // is from another cluster.
 func (t *Table) Learn(route *seampb.Route) bool {
-	if route.GetRange() == nil || route.Range.Span().Empty() {
-		return false
-	}
 	// Most news is old: find that out without the lock.
-	if !t.isNews(route) {
+	if t.Knows(route) {
 		return false
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.isNews(route) || t.cluster != nil && route.Range.Cluster != *t.cluster {
+	if !t.isNews(route) || t.isForeign(route) {
 		return false
 	}
-	t.seq++
-	t.entries[route] = &entry{route: route, seq: t.seq}
-	t.bySeq.ReplaceOrInsert(t.entries[route])
-	t.voters.count(route, +1)
-
 	span, x := route.Range.Span(), t.index.Load()
-	old := slices.Collect(x.Overlapping(span))
+	t.publish(x.With(span, t.enter(route, slices.Collect(x.Overlapping(span)))))
+	return true
+}
+
+// rebuildShare is the part of the table from which routes are sooner merged with all of it than learned one by one.
+const rebuildShare = 8
+
+// LearnAll is Learn for many routes, in any order. It uses the list as scratch.
+func (t *Table) LearnAll(routes []*seampb.Route) {
+	routes = slices.DeleteFunc(routes, holdsNothing)
+	if len(routes)*rebuildShare <= t.Len() {
+		for _, route := range routes {
+			t.Learn(route)
+		}
+		return
+	}
+	sorted := make([]piece, len(routes))
+	for i, route := range routes {
+		sorted[i] = piece{Span: route.Range.Span(), Value: route}
+	}
+	slices.SortFunc(sorted, func(a, b piece) int { return bytes.Compare(a.Start, b.Start) })
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	seq, rest := t.seq, slices.AppendSeq(make([]piece, 0, len(t.entries)+1), t.index.Load().Overlapping(keys.Span{}))
+	merged := append(make([]piece, 0, len(rest)+len(routes)), rest[0])
+	rest = rest[1:]
+	for _, news := range sorted {
+		for len(rest) > 0 && keys.Before(rest[0].Start, news.End) {
+			merged, rest = append(merged, rest[0]), rest[1:]
+		}
+		from, to := len(merged)-1, len(merged)
+		for ; bytes.Compare(merged[from].Start, news.Start) > 0; from-- {
+			if !keys.Before(merged[from].Start, news.End) {
+				to = from
+			}
+		}
+		if old := merged[from:to]; !t.isForeign(news.Value) && slices.ContainsFunc(old, func(p piece) bool { return yields(p, news.Value) }) {
+			merged = slices.Replace(merged, from, to, t.enter(news.Value, old)...)
+		}
+	}
+	if t.seq != seq {
+		t.publish(keys.MapOf(append(merged, rest...)))
+	}
+}
+
+// Knows reports whether Learn would find nothing new in a route.
+func (t *Table) Knows(route *seampb.Route) bool { return holdsNothing(route) || !t.isNews(route) }
+
+// Len counts the routes.
+func (t *Table) Len() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.entries)
+}
+
+func holdsNothing(route *seampb.Route) bool {
+	return route.GetRange() == nil || route.Range.Span().Empty()
+}
+
+func (t *Table) isForeign(route *seampb.Route) bool {
+	return t.cluster != nil && route.Range.Cluster != *t.cluster
+}
+
+// enter records a route that is news, and returns what becomes of the pieces that it overlaps.
+func (t *Table) enter(route *seampb.Route, old []piece) []piece {
+	t.seq++
+	e := &entry{route: route, seq: t.seq}
+	t.entries[route] = e
+	t.bySeq.ReplaceOrInsert(e)
+	t.voters.count(route, +1)
 	replacement := overlay(old, route)
 	t.count(replacement, +1)
 	t.count(old, -1)
-	t.index.Store(x.With(span, replacement))
+	return replacement
+}
+
+func (t *Table) publish(index *keys.Map[*seampb.Route]) {
+	t.index.Store(index)
 	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil
 	}
-	return true
 }
 
 // A piece is a span and the newest route known for it, or nil.

@@ -24,7 +24,7 @@ type voterSets struct {
 // count notes that a route has come or gone. One whose voters are changing has two sets.
 func (v *voterSets) count(route *seampb.Route, delta int) {
 	for _, votes := range [...]func(*seampb.Member) bool{(*seampb.Member).VotedBefore, (*seampb.Member).VotesAfter} {
-		var stores []uint64
+		stores := make([]uint64, 0, 8)
 		for _, m := range route.Range.Members {
 			if votes(m) {
 				stores = append(stores, m.Store)
@@ -34,7 +34,7 @@ func (v *voterSets) count(route *seampb.Route, delta int) {
 			continue
 		}
 		slices.Sort(stores)
-		var set []byte
+		set := make([]byte, 0, 8*binary.MaxVarintLen64)
 		for _, store := range stores {
 			set = binary.AppendUvarint(set, store)
 		}
