@@ -157,18 +157,21 @@ const (
 	Read_BOUNDS Read_Shape = 5
 	// A page of what has changed from key up to end. Its mode is AT, and it ignores limit.
 	Read_CHANGES Read_Shape = 6
+	// No data: which of the node's ranges, from key up to end, have no such changes. It is asked as CHANGES is.
+	Read_IDLE Read_Shape = 20
 )
 
 // Enum value maps for Read_Shape.
 var (
 	Read_Shape_name = map[int32]string{
-		0: "GET",
-		1: "SCAN",
-		2: "KEYS",
-		3: "COUNT",
-		4: "DIGEST",
-		5: "BOUNDS",
-		6: "CHANGES",
+		0:  "GET",
+		1:  "SCAN",
+		2:  "KEYS",
+		3:  "COUNT",
+		4:  "DIGEST",
+		5:  "BOUNDS",
+		6:  "CHANGES",
+		20: "IDLE",
 	}
 	Read_Shape_value = map[string]int32{
 		"GET":     0,
@@ -178,6 +181,7 @@ var (
 		"DIGEST":  4,
 		"BOUNDS":  5,
 		"CHANGES": 6,
+		"IDLE":    20,
 	}
 )
 
@@ -1849,6 +1853,7 @@ type Response struct {
 	// The answer to a SystemOp.
 	System  []*SystemRecord `protobuf:"bytes,140,rep,name=system,proto3" json:"system,omitempty"`
 	Restore *RestoreStatus  `protobuf:"bytes,130,opt,name=restore,proto3" json:"restore,omitempty"`
+	Idle    *Idle           `protobuf:"bytes,800,opt,name=idle,proto3" json:"idle,omitempty"`
 	// The read was answered by a replica that did not lead its range.
 	ByFollower bool `protobuf:"varint,14,opt,name=by_follower,json=byFollower,proto3" json:"by_follower,omitempty"`
 	// The range holds all of the span that was asked for, even if a limit came first.
@@ -2034,6 +2039,13 @@ func (x *Response) GetSystem() []*SystemRecord {
 func (x *Response) GetRestore() *RestoreStatus {
 	if x != nil {
 		return x.Restore
+	}
+	return nil
+}
+
+func (x *Response) GetIdle() *Idle {
+	if x != nil {
+		return x.Idle
 	}
 	return nil
 }
@@ -3495,7 +3507,7 @@ var File_api_seampb_kv_proto protoreflect.FileDescriptor
 
 const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x18api/seampb/changes.proto\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
+	"\x13api/seampb/kv.proto\x12\aseam.v1\x1a\x18api/seampb/changes.proto\x1a\x15api/seampb/idle.proto\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a\x14api/seampb/txn.proto\"\x89\x01\n" +
 	"\fRequestBatch\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.seam.v1.RequestR\brequests\x12\x1a\n" +
 	"\bsequence\x182 \x01(\x04R\bsequence\x12/\n" +
@@ -3581,7 +3593,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05TOUCH\x10\x05B\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
-	"\b_ceiling\"\xe1\x05\n" +
+	"\b_ceiling\"\xeb\x05\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -3608,7 +3620,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aCURRENT\x10\x00\x12\x06\n" +
 	"\x02AT\x10\x01\x12\n" +
 	"\n" +
-	"\x06RECENT\x10\x02\"T\n" +
+	"\x06RECENT\x10\x02\"^\n" +
 	"\x05Shape\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\b\n" +
@@ -3618,7 +3630,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x06DIGEST\x10\x04\x12\n" +
 	"\n" +
 	"\x06BOUNDS\x10\x05\x12\v\n" +
-	"\aCHANGES\x10\x06\"\xe4\x01\n" +
+	"\aCHANGES\x10\x06\x12\b\n" +
+	"\x04IDLE\x10\x14\"\xe4\x01\n" +
 	"\x03Fix\x12%\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x11.seam.v1.Fix.StepR\x04step\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\x12\x12\n" +
@@ -3650,7 +3663,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05LOCKS\x10\x04\x12\b\n" +
 	"\x04KEEP\x10\x05\x12\t\n" +
-	"\x05CHECK\x10\x06\"\xa6\b\n" +
+	"\x05CHECK\x10\x06\"\xca\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3671,7 +3684,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04more\x18\f \x01(\bR\x04more\x12.\n" +
 	"\areplica\x18\r \x01(\v2\x14.seam.v1.ReplicaInfoR\areplica\x12.\n" +
 	"\x06system\x18\x8c\x01 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x121\n" +
-	"\arestore\x18\x82\x01 \x01(\v2\x16.seam.v1.RestoreStatusR\arestore\x12\x1f\n" +
+	"\arestore\x18\x82\x01 \x01(\v2\x16.seam.v1.RestoreStatusR\arestore\x12\"\n" +
+	"\x04idle\x18\xa0\x06 \x01(\v2\r.seam.v1.IdleR\x04idle\x12\x1f\n" +
 	"\vby_follower\x18\x0e \x01(\bR\n" +
 	"byFollower\x12\x14\n" +
 	"\x05whole\x18\x14 \x01(\bR\x05whole\x12\x15\n" +
@@ -3907,12 +3921,13 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Item)(nil),             // 44: seam.v1.Item
 	(*SystemRecord)(nil),     // 45: seam.v1.SystemRecord
 	(*RestoreStatus)(nil),    // 46: seam.v1.RestoreStatus
-	(*StepReply)(nil),        // 47: seam.v1.StepReply
-	(*Lock)(nil),             // 48: seam.v1.Lock
-	(*TxnResult)(nil),        // 49: seam.v1.TxnResult
-	(*Changes)(nil),          // 50: seam.v1.Changes
-	(Decline_Reason)(0),      // 51: seam.v1.Decline.Reason
-	(*Feed)(nil),             // 52: seam.v1.Feed
+	(*Idle)(nil),             // 47: seam.v1.Idle
+	(*StepReply)(nil),        // 48: seam.v1.StepReply
+	(*Lock)(nil),             // 49: seam.v1.Lock
+	(*TxnResult)(nil),        // 50: seam.v1.TxnResult
+	(*Changes)(nil),          // 51: seam.v1.Changes
+	(Decline_Reason)(0),      // 52: seam.v1.Decline.Reason
+	(*Feed)(nil),             // 53: seam.v1.Feed
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -3949,38 +3964,39 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	26, // 31: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
 	45, // 32: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
 	46, // 33: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
-	11, // 34: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	47, // 35: seam.v1.Response.step:type_name -> seam.v1.StepReply
-	48, // 36: seam.v1.Response.locks:type_name -> seam.v1.Lock
-	49, // 37: seam.v1.Response.result:type_name -> seam.v1.TxnResult
-	21, // 38: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	50, // 39: seam.v1.Response.changes:type_name -> seam.v1.Changes
-	5,  // 40: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 41: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	25, // 42: seam.v1.Error.route:type_name -> seam.v1.Route
-	51, // 43: seam.v1.Error.declined:type_name -> seam.v1.Decline.Reason
-	24, // 44: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	23, // 45: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	25, // 46: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	23, // 47: seam.v1.ReplicaInfo.logged_range:type_name -> seam.v1.Descriptor
-	28, // 48: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	52, // 49: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
-	25, // 50: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	33, // 51: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	30, // 52: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	28, // 53: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	31, // 54: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	28, // 55: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	32, // 56: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 57: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	27, // 58: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 59: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	29, // 60: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	59, // [59:61] is the sub-list for method output_type
-	57, // [57:59] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	47, // 34: seam.v1.Response.idle:type_name -> seam.v1.Idle
+	11, // 35: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	48, // 36: seam.v1.Response.step:type_name -> seam.v1.StepReply
+	49, // 37: seam.v1.Response.locks:type_name -> seam.v1.Lock
+	50, // 38: seam.v1.Response.result:type_name -> seam.v1.TxnResult
+	21, // 39: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	51, // 40: seam.v1.Response.changes:type_name -> seam.v1.Changes
+	5,  // 41: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 42: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	25, // 43: seam.v1.Error.route:type_name -> seam.v1.Route
+	52, // 44: seam.v1.Error.declined:type_name -> seam.v1.Decline.Reason
+	24, // 45: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	23, // 46: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	25, // 47: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	23, // 48: seam.v1.ReplicaInfo.logged_range:type_name -> seam.v1.Descriptor
+	28, // 49: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	53, // 50: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
+	25, // 51: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	33, // 52: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	30, // 53: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	28, // 54: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	31, // 55: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	28, // 56: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	32, // 57: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 58: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	27, // 59: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 60: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	29, // 61: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	60, // [60:62] is the sub-list for method output_type
+	58, // [58:60] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }
@@ -3989,6 +4005,7 @@ func file_api_seampb_kv_proto_init() {
 		return
 	}
 	file_api_seampb_changes_proto_init()
+	file_api_seampb_idle_proto_init()
 	file_api_seampb_item_proto_init()
 	file_api_seampb_restore_proto_init()
 	file_api_seampb_steps_proto_init()

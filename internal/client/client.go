@@ -149,6 +149,7 @@ type Client struct {
 	overloaded turns
 	relays     relays
 	marks      markRounds
+	voters     voterList
 	candidates candidates
 	gathering  gathering
 	pieces     knownPieces

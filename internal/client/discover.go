@@ -228,6 +228,18 @@ func (c *Client) refresh() {
 }
 
 func (c *Client) ask(ctx context.Context, req *seampb.RoutesRequest, skip int) (news bool, err error) {
+	resp, err := c.askFirst(ctx, req, skip)
+	if err != nil {
+		return false, err
+	}
+	if news = c.learn(resp); req.Everyone {
+		c.candidates.learn(&c.nodes, resp.Addresses)
+	}
+	return news, nil
+}
+
+// askFirst returns the answer of the first node to give one.
+func (c *Client) askFirst(ctx context.Context, req *seampb.RoutesRequest, skip int) (*seampb.RoutesResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+time.Second) // so that a dial can say why it failed
 	defer cancel()
 	nodes := c.nodes.inOrder(skip)
@@ -236,12 +248,9 @@ func (c *Client) ask(ctx context.Context, req *seampb.RoutesRequest, skip int) (
 	})
 	ended := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, seampb.ErrEnded) })
 	if c.search.salvaged.Store(ended >= 0); failures != nil {
-		return false, failures[max(ended, 0)]
+		return nil, failures[max(ended, 0)]
 	}
-	if news = c.learn(resp); req.Everyone {
-		c.candidates.learn(&c.nodes, resp.Addresses)
-	}
-	return news, nil
+	return resp, nil
 }
 
 // ForgetRoutes makes the client find every range afresh. It is needed only if the cluster

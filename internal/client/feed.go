@@ -29,6 +29,8 @@ const (
 	// It asks this often which ranges have merged, and who leads them.
 	feedRoutesEvery = 5 * time.Second
 	feedRetryAfter  = 200 * time.Millisecond
+	// So many idle ranges lengthen the interval as one read does. The stores share that work, so it counts only up to mostSkipped.
+	skippedPerRead, mostSkipped = 8, 10_000
 )
 
 // errNoRoomForFeed ends a feed in a node, so that those which hold memory do not wait for each other.
@@ -111,9 +113,9 @@ type follower struct {
 	cursor   *feed.Cursor
 	// through is the cursor's, for reports.
 	through atomic.Int64
-	// ranges is how many the last whole round has asked.
-	ranges   int
-	routesAt time.Duration
+	// ranges is how many the last whole round has asked, and skipped how many it has found idle.
+	ranges, skipped int
+	routesAt        time.Duration
 	// last is the round whose memory is counted until its batch has been taken.
 	last *feedRound
 }
@@ -187,22 +189,44 @@ func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, erro
 	case o.After < 0:
 		return ChangeBatch{}, invalid("the timestamp %d is negative", o.After)
 	case o.After == 0:
-		page, err := f.c.Scan(ctx, f.span.Start, f.span.End, Snapshot(), ForPaging(), KeysOnly(), Limit(1))
+		written, err := f.lastWritten(ctx)
 		if err != nil {
 			return ChangeBatch{}, err
 		}
-		o.After = (max(page.Timestamp, f.c.estimate())/feed.Grain + 1) * feed.Grain
+		o.After = (max(written, f.c.estimate())/feed.Grain + 1) * feed.Grain
 	}
 	f.cursor = feed.After(o.After, f.span, o.Previous)
 	f.cursor.Fleeting = f.fleeting
 	return f.round(ctx, o.After, 0)
 }
 
+// lastWritten returns a timestamp that is no earlier than any write to the span that has been acknowledged.
+func (f *follower) lastWritten(ctx context.Context) (latest int64, _ error) {
+	rest := []keys.Span{f.span}
+	if voters := f.c.votersIn(ctx, f.span); len(voters) > 0 { // which has also told the client the time
+		latest = f.c.estimate()
+		rest = CloseIdle(ctx, f.c, f.span, latest, latest).Runs().Rest(f.span)
+	}
+	if len(rest) == 1 {
+		page, err := f.c.Scan(ctx, rest[0].Start, rest[0].End, Snapshot(), ForPaging(), KeysOnly(), Limit(1))
+		return max(latest, page.Timestamp), err
+	}
+	w := walk{c: f.c, width: maxWidth, take: func(_ keys.Span, resp *seampb.Response) bool {
+		latest = max(latest, resp.Timestamp)
+		return true
+	}}
+	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
+		return f.c.newRead(ctx, &seampb.Read{Key: piece.Start, End: piece.End, Shape: seampb.Read_BOUNDS, Snapshot: true}, target{leader: true}).wait()
+	}
+	err := w.run(ctx, rest...)
+	return latest, err
+}
+
 // next waits until another round is due, and runs it. One that is on time spreads its reads over most of the interval.
 func (f *follower) next(ctx context.Context) (ChangeBatch, error) {
 	f.last.release()
 	f.last = nil
-	interval := feedInterval(f.ranges)
+	interval := feedInterval(f.ranges + min(f.skipped/skippedPerRead, mostSkipped))
 	due := (f.cursor.Through()/interval + 1) * interval
 	for f.c.estimate() < due && f.c.lifetime.Err() == nil {
 		if !sleep.For(ctx, time.Duration(min(due-f.c.estimate(), interval))) {
@@ -210,7 +234,7 @@ func (f *follower) next(ctx context.Context) (ChangeBatch, error) {
 		}
 	}
 	now := f.c.estimate()
-	return f.round(ctx, now/feedTick*feedTick, time.Duration(due-now+(interval-feedTick)*7/8))
+	return f.round(ctx, now/feedTick*feedTick, time.Duration(due-now+(feedInterval(f.ranges)-feedTick)*7/8))
 }
 
 // feedInterval grows with the root of the ranges, and so does what a feed costs in a second. Beyond 8,000 that grows no more.
@@ -236,11 +260,13 @@ func (f *follower) round(ctx context.Context, latest int64, spread time.Duration
 	if w.trusting = f.routesAt != 0 && began < f.routesAt+feedRoutesEvery; !w.trusting {
 		f.routesAt = began
 	}
-	if err := w.run(ctx, r.Span); err != nil {
+	since, through := r.Period()
+	tally := CloseIdle(ctx, f.c, r.Span, since, through)
+	if err := w.run(ctx, tally.Runs().Rest(r.Span)...); err != nil {
 		return ChangeBatch{}, err
 	}
 	if r.Span.Covers(f.span) {
-		f.ranges = asked
+		f.ranges, f.skipped = asked, max(tally.Ranges-asked, 0)
 	}
 	changes, checkpoint := r.End()
 	f.through.Store(f.cursor.Through())

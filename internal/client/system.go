@@ -27,13 +27,17 @@ func (c *Client) CoveringTimestamp(ctx context.Context) (int64, error) {
 	return resp.GetTimestamp(), err
 }
 
-// ReadBounds has every range answer at a timestamp. None then commits a write at or before it.
+// ReadBounds has every range answer at a timestamp, or its stores answer for it. None then commits a write at or before it.
 func (c *Client) ReadBounds(ctx context.Context, at int64) error {
-	return scanner{c: c, ctx: ctx, target: target{leader: true}, passesHolds: true}.Walk(scan.Walk{
-		Width: maxWidth,
-		Read: func(piece keys.Span) *seampb.Read {
-			return &seampb.Read{Key: piece.Start, End: piece.End, Shape: seampb.Read_BOUNDS, Mode: seampb.Read_AT, Timestamp: at, Confirmed: true}
-		},
-		Take: func(keys.Span, *seampb.Response) bool { return true },
-	})
+	return ReadBoundsOf(ctx, c, at, CloseIdle(ctx, c, keys.Span{}, at, at).Runs().Rest(keys.Span{})...)
+}
+
+// ReadBoundsOf is for Seam's own commands. It has each range of some spans answer at a timestamp, which its log then closes.
+func ReadBoundsOf(ctx context.Context, c *Client, at int64, spans ...keys.Span) error {
+	s := scanner{c: c, target: target{leader: true}, passesHolds: true}
+	w := walk{c: c, width: maxWidth, take: func(keys.Span, *seampb.Response) bool { return true }}
+	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
+		return s.newRead(ctx, &seampb.Read{Key: piece.Start, End: piece.End, Shape: seampb.Read_BOUNDS, Mode: seampb.Read_AT, Timestamp: at, Confirmed: true}).wait()
+	}
+	return w.run(ctx, spans...)
 }

@@ -68,12 +68,15 @@ func (r *reply) await(account Account) {
 	}
 }
 
-// run walks span, whose slices must never change. Inside a node, it asks no further ahead than
+// run walks some spans in turn, whose slices must never change. Inside a node, it asks no further ahead than
 // its caller's account has room for.
-func (w *walk) run(ctx context.Context, span keys.Span) error {
+func (w *walk) run(ctx context.Context, spans ...keys.Span) error {
+	if len(spans) == 0 {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cut := cutter{c: w.c, rest: span, relayed: w.relayed, reverse: w.reverse, trusting: w.trusting}
+	cut := cutter{c: w.c, rest: spans[0], later: spans[1:], relayed: w.relayed, reverse: w.reverse, trusting: w.trusting}
 	var queue []*reply
 	account := w.c.accountOf(ctx)
 	if account != nil {
@@ -168,6 +171,7 @@ func (c *Client) tail(ctx context.Context, span keys.Span, ranges int) keys.Span
 type cutter struct {
 	c        *Client
 	rest     keys.Span
+	later    []keys.Span
 	relayed  bool
 	reverse  bool
 	trusting bool
@@ -176,6 +180,14 @@ type cutter struct {
 }
 
 func (ct *cutter) next(ctx context.Context) keys.Span {
+	piece := ct.cut(ctx)
+	if ct.done && len(ct.later) > 0 {
+		ct.rest, ct.later, ct.done = ct.later[0], ct.later[1:], false
+	}
+	return piece
+}
+
+func (ct *cutter) cut(ctx context.Context) keys.Span {
 	if ct.count++; ct.count%walkRoutes == trustedRoutes && !ct.trusting {
 		ct.c.checkRoutes(ctx, ct.rest, walkRoutes, ct.reverse)
 	}

@@ -67,7 +67,7 @@ func (c *Cursor) Through() int64 { return c.since }
 
 // A Round gathers the changes that follow a cursor. One that is abandoned has changed nothing.
 type Round struct {
-	// Span must be tiled by the pieces that are read.
+	// Span must be tiled by the pieces that are read, and those that are known to be idle in its Period.
 	Span keys.Span
 	// Behind is set if it will not reach the time that it was given.
 	Behind bool
@@ -94,6 +94,9 @@ func (c *Cursor) Begin(latest int64, fits func(bytes int64) bool) *Round {
 	r.Behind = r.through < latest
 	return r
 }
+
+// Period is the times whose changes it wants, of any key: those after since, and through the other.
+func (r *Round) Period() (since, through int64) { return r.cursor.since, r.through }
 
 // Read returns the first read of a piece of the span, or nil if the piece is not needed.
 func (r *Round) Read(piece keys.Span) *seampb.Read {

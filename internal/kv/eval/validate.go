@@ -153,7 +153,7 @@ func validateRead(r *seampb.Read) *seampb.Error {
 		return invalid("unknown mode of read %d", r.Mode)
 	case r.Reverse && r.Shape != seampb.Read_SCAN && r.Shape != seampb.Read_KEYS:
 		return invalid("only a scan of items or of keys can be reversed")
-	case r.Shape == seampb.Read_CHANGES || r.Changes != nil:
+	case r.Shape == seampb.Read_CHANGES || r.Shape == seampb.Read_IDLE || r.Changes != nil:
 		return validateChanges(r)
 	case r.Shape < seampb.Read_GET || r.Shape > seampb.Read_BOUNDS:
 		return invalid("unknown shape of read %d", r.Shape)

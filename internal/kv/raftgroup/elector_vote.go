@@ -63,7 +63,7 @@ func (e *Elector) solicit(request, response wire.Message_Kind, term uint64) {
 
 // answerVote grants one vote in a term, and not even that one twice: the candidate
 // may be a restored disk that has led in this term, and would fill it with other entries.
-// The vote names the incarnation whose log it was given for.
+// The vote names the incarnation whose log it was given for, and carries the store's floor (R70).
 func (e *Elector) answerVote(from Sender, m *wire.Message) {
 	if e.log.meta.Vote == m.From {
 		return
@@ -72,7 +72,9 @@ func (e *Elector) answerVote(from Sender, m *wire.Message) {
 	if granted {
 		e.log.promise(m.Term, m.From)
 	}
-	e.respond(from, &wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation, Reach: e.tally.tellReach(m.Reach)})
+	answer := &wire.Message{Kind: wire.Message_VOTE_RESPONSE, To: m.From, Term: m.Term, Reject: !granted, ToIncarnation: from.Incarnation, Reach: e.tally.tellReach(m.Reach)}
+	answer.Timestamp = e.env.Floor.Get()
+	e.respond(from, answer)
 }
 
 // answerPreVote says whether the replica would grant the vote. It promises nothing.
@@ -104,6 +106,7 @@ func (e *Elector) stepVoteResponse(from Sender, m *wire.Message) {
 		if b := e.ballots.grantedBy(m.Kind); b.term == m.Term && m.Commit > 0 { // an empty replica has committed nothing
 			b.seconded = true
 		}
+		e.env.RaiseFloor(m.Timestamp)
 		e.takeGrant(m.Kind, m.Term, quorum.Word{Replica: m.From, Incarnation: from.Incarnation}, m.Reach...)
 	}
 }

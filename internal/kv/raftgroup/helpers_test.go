@@ -35,6 +35,7 @@ type idle struct {
 }
 
 func (h *idle) Now() time.Duration                      { return time.Second + h.leapt }
+func (*idle) LogFloor() bool                            { return true }
 func (*idle) Mono() time.Duration                       { return time.Second }
 func (*idle) Wall() int64                               { return int64(time.Hour) }
 func (*idle) Rand() *rand.Rand                          { return rand.New(rand.NewPCG(1, 1)) }

@@ -67,6 +67,8 @@ type Owner interface {
 	ProposeWaiting()
 	// AdvanceTo is a follower's request to raise the closed timestamp.
 	AdvanceTo(timestamp int64)
+	// LogFloor comes before each change that a leader proposes, and must succeed (R70).
+	LogFloor() bool
 	// CollectIfObsolete is called while the replica hears from no leader.
 	CollectIfObsolete()
 	// QuietFor is how long an idle leader may leave its range alone.

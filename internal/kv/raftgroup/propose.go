@@ -40,6 +40,9 @@ func (g *Group) ProposeChange(c *wire.Change) (index uint64, ok bool) {
 	if c.Members != nil && (!g.Serving() || slices.ContainsFunc(g.log.changes, func(c loggedChange) bool { return c.Members != nil })) {
 		return 0, false
 	}
+	if !g.owner.LogFloor() {
+		return 0, false
+	}
 	if c.Thaw != nil {
 		c.Convert = g.conversion()
 	}

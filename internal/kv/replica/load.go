@@ -29,7 +29,7 @@ func LoadAll(env *Env, hostOf func(rangeID uint64) Host) ([]*Replica, error) {
 		all, initialized[r.rangeID] = append(all, r), true
 	}
 	for _, log := range env.Log.Ranges() {
-		if initialized[log.ID()] {
+		if initialized[log.ID()] || log.ID() == FloorLog {
 			continue
 		}
 		r, err := loadUninitialized(env, hostOf(log.ID()), log)

@@ -43,6 +43,23 @@ func (r *Replica) PrefetchForAppend(depth int) {
 	}
 }
 
+// RowPrefetchDepth is PrefetchDepth for PrefetchForRow.
+const RowPrefetchDepth = 3
+
+// PrefetchForRow is Prefetch for what Row and its caller use. It may be called from anywhere.
+func (r *Replica) PrefetchForRow(depth int) {
+	switch depth {
+	case 0:
+		prefetch.Value(&r.gate)
+		r.raft.PrefetchShared()
+	case 1:
+		prefetch.Value(r.View())
+	case 2:
+		prefetch.Slice(r.View().Span.Start)
+		prefetch.Slice(r.View().Span.End)
+	}
+}
+
 // PrefetchForRead is Prefetch for what Read uses. It may be called from anywhere.
 func (r *Replica) PrefetchForRead(depth int) {
 	if r == nil {

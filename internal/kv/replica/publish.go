@@ -57,7 +57,7 @@ func (r *Replica) publishApplied(v *lifecycle.View) {
 func (r *Replica) progress() lifecycle.Progress {
 	d := &r.machine.Data
 	p := lifecycle.Progress{
-		Applied: r.raft.Applied().Index, Closed: d.Closed,
+		Applied: r.raft.Applied().Index, Closed: d.Closed, Written: r.machine.LastWritten(),
 		Sizes: lifecycle.Sizes{Live: d.LiveBytes, Stored: d.SnapshotBytes(), Data: d.DataBytes(), History: d.GarbageBytes},
 	}
 	if !r.env.Used.Load() && p.Sizes.Stored > 0 && r.machine.State.Phase() == seampb.Restoration_NONE {
@@ -81,6 +81,11 @@ func (r *Replica) newView() *lifecycle.View {
 		FrozenDurably: r.gate.State() == lifecycle.Frozen && r.raft.Log().Durable() >= r.machine.State.Frozen.At.Index,
 		Snapshots:     r.snapshots, Span: r.machine.Span(),
 		Locks: r.machine.Data.Locks, Recall: r.machine.Data.Recall(),
+	}
+	if old := r.View(); old != nil && old.RangeState == v.RangeState {
+		v.Roll = old.Roll
+	} else {
+		v.Roll = rollOf(v.RangeState, r.env.Store)
 	}
 	v.Advance(r.progress())
 	v.Members, v.Halted, v.Latest = config.Members, r.raft.Halted(), config.Latest

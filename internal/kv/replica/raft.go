@@ -78,6 +78,7 @@ func (o forRaft) Schedule()                      { o.r.host.Schedule(o.r) }
 func (o forRaft) Route() *seampb.Route           { return o.r.View().Route() }
 func (o forRaft) ProposeWaiting()                { o.r.requests.ProposeWaiting() }
 func (o forRaft) AdvanceTo(timestamp int64)      { o.r.requests.AdvanceTo(timestamp) }
+func (o forRaft) LogFloor() bool                 { return o.r.requests.LogFloor() }
 func (o forRaft) CollectIfObsolete()             { o.r.collectIfObsolete() }
 func (o forRaft) SplitsFirst() bool              { return o.r.leading.SplitsFirst() }
 func (o forRaft) OfferSnapshot(store uint64)     { o.r.host.OfferSnapshot(o.r, store) }

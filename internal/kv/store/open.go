@@ -178,6 +178,7 @@ func (s *opening) openReplicas(cfg Config, random *rand.Rand) error {
 	s.env.Peers.AvoidWhenSlower(s.env.Settings().NodeSlowFactor)
 	s.env.Peers.SetWorkers(max(cfg.Workers, 1))
 	s.index.init()
+	s.floor.load(s.Store)
 	s.env.Peers.Place(site{s.Store, s.runtime.Mono()})
 	for i := range max(cfg.Workers, 1) {
 		s.workers = append(s.workers, newWorker(s.Store, i, random.Uint64()))

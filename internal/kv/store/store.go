@@ -58,6 +58,7 @@ type Store struct {
 	recorded atomic.Bool
 
 	confirmer *readindex.Confirmer
+	floor     floorKeeper
 	scans     scanQueue
 	// callFetches are for requests, and replicaFetches for what the workers need.
 	callFetches, replicaFetches fetchQueue
@@ -167,6 +168,7 @@ func (s *Store) Close() error {
 		r.Requests().Abandon()
 	}
 	s.confirmer.Abandon()
+	s.floor.abandon()
 	s.control.close()
 	if err := s.closeFiles(); s.failure.Load() == nil { // or it would only repeat what Fail was told
 		return err

@@ -72,10 +72,13 @@ func (s *Store) beginRouting() *routing {
 }
 
 func (s *routing) add(c admission.Call) {
-	if c.Request.Read != nil {
-		s.reads = append(s.reads, c)
-	} else {
+	switch read := c.Request.Read; {
+	case read == nil:
 		s.writes = append(s.writes, c)
+	case read.Shape == seampb.Read_IDLE:
+		s.floor.take(c)
+	default:
+		s.reads = append(s.reads, c)
 	}
 }
 

@@ -48,6 +48,7 @@ type Env struct {
 	// Used is set once a replica that was never restored has held data. Until then the cluster may be waiting for a restore.
 	Used      atomic.Bool
 	Inherited Inherited
+	Floor     Floor
 
 	settings atomic.Pointer[settings.Settings]
 	space    atomic.Int32

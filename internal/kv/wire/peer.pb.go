@@ -761,8 +761,9 @@ type Message struct {
 	// From a follower: the index of a merge's Commit that it cannot admit (R8).
 	Stuck        uint64        `protobuf:"varint,14,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	Introduction *Introduction `protobuf:"bytes,15,opt,name=introduction,proto3" json:"introduction,omitempty"`
-	Timestamp    int64         `protobuf:"fixed64,17,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Control      *Control      `protobuf:"bytes,18,opt,name=control,proto3" json:"control,omitempty"`
+	// In an answer to a request for votes: the floor of the voter's store (R70).
+	Timestamp int64    `protobuf:"fixed64,17,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Control   *Control `protobuf:"bytes,18,opt,name=control,proto3" json:"control,omitempty"`
 	// From the leader: nothing commits without the receiver, so it should use its disk's reserve.
 	// In a poke: the sender is in the way of such a snapshot, and asks to be treated likewise.
 	Pressing bool `protobuf:"varint,70,opt,name=pressing,proto3" json:"pressing,omitempty"`

@@ -69,6 +69,9 @@ func (s *Service) Copy(ctx context.Context, req *CopyRequest) (*CopyResponse, er
 	idleSince.Store(&began)
 	agreed := agreedReader{ask: s.cfg.Cluster.ReadChanges, logger: s.cfg.Logger}
 	read := func(ctx context.Context, read *seampb.Read) (*seampb.Changes, error) {
+		if page := idlePage(req.Idle, read); page != nil {
+			return page, nil
+		}
 		page, err := agreed.read(ctx, read)
 		if err == nil && req.Base != 0 && req.Base <= page.Suspect {
 			return nil, status.Error(codes.DataLoss, "a replica that the backup may have read was found wrong, so a new full one is being written")

@@ -21,6 +21,8 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/client/idle"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -56,6 +58,9 @@ type round struct {
 	audit    *auditTrail
 	cancel   func()
 	bucket   backup.Bucket
+	// idleRuns have no changes for the round, and are not read (R70).
+	idleRuns       idle.Runs
+	idleThresholds idle.Thresholds
 
 	mu    sync.Mutex
 	state report
@@ -115,8 +120,12 @@ func (r *round) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	// Each idle range needs an entry in its log. They get those side by side here, and not in turn from the tasks.
-	if err := r.cfg.Cluster.ReadBounds(ctx, r.name.Timestamp); err != nil {
+	if !r.name.Full() {
+		tally := client.CloseIdle(ctx, r.cfg.Cluster, keys.Span{}, r.name.Since, r.name.Timestamp)
+		r.idleRuns, r.idleThresholds = tally.Runs(), tally.Thresholds
+	}
+	// A range that is to be read may need an entry in its log. They get those side by side here, and not in turn from the tasks.
+	if err := client.ReadBoundsOf(ctx, r.cfg.Cluster, r.name.Timestamp, r.idleRuns.Rest(keys.Span{})...); err != nil {
 		return err
 	}
 	nodes := max(len(r.cfg.Nodes()), 1)
@@ -141,7 +150,10 @@ func (r *round) divide(spans []keys.Span, nodes int) (tasks []keys.Span) {
 		wanted = nodes * fullTasksPerNode
 	}
 	for _, span := range spans {
-		routes := r.cfg.Directory.Span(span, 0)
+		var routes []*seampb.Route
+		for _, busy := range r.idleRuns.Rest(span) {
+			routes = append(routes, r.cfg.Directory.Span(busy, 0)...)
+		}
 		each, first := min(1+len(routes)/wanted, rangesPerTask), 0
 		for i, route := range routes {
 			due := i-first >= each || r.name.Full() && !slices.Equal(storesOf(route), storesOf(routes[first]))
@@ -233,7 +245,7 @@ func (r *round) ask(ctx context.Context, addr string, span keys.Span, getsOn cha
 	defer cancel()
 	copier, req := NewCopierClient(conn), &CopyRequest{
 		Cluster: r.cfg.ClusterID(), To: r.to, Since: r.name.Since, Timestamp: r.name.Timestamp, Start: span.Start, End: span.End,
-		Id: rand.Uint64(), Following: r.following, Claimed: true, Base: r.from,
+		Id: rand.Uint64(), Following: r.following, Claimed: true, Base: r.from, Idle: r.idleIn(span),
 	}
 	go r.watch(ctx, copier, req.Id, getsOn)
 	resp, err := copier.Copy(ctx, req)

@@ -114,8 +114,8 @@ type Log struct {
 type Cluster struct {
 	// follower is set if a backup follows the storms.
 	follower *follower
-	// watched is set if feeds do.
-	watched bool
+	// watched is set if feeds do, and floored if they skip idle ranges.
+	watched, floored bool
 
 	// tookNewest, if set, hears of each process that takes a batch which may have the newest formats.
 	tookNewest func(*process)

@@ -38,6 +38,9 @@ func (w *workload) startFeeds() {
 	for _, span := range []keys.Span{{}, {Start: start, End: end}} {
 		(&watcher{w: w, span: span}).begin()
 	}
+	if w.c.floored {
+		w.closeIdle()
+	}
 }
 
 // begin scans the span, as a reader does at first and whenever it has fallen too far behind.
@@ -91,12 +94,32 @@ func (f *watcher) round() {
 	c, since := f.w.c, f.cursor.Through()
 	room := pick[int64](c, 300, 3000, 1<<20, 1<<20)
 	round := f.cursor.Begin(c.Clock(), func(size int64) bool { return size <= room })
+	if c.floored {
+		_, through := round.Period()
+		q := c.Inquire(round.Span, since, through)
+		q.askSome(func() { f.read(round, since, q.Runs().Rest(round.Span)) })
+		return
+	}
 	pieces := []keys.Span{round.Span}
 	for _, key := range c.config.Keys {
 		if rest := &pieces[len(pieces)-1]; key > string(rest.Start) && rest.Contains([]byte(key)) && c.chance(0.06) {
 			rest.End = []byte(key)
 			pieces = append(pieces, keys.Span{Start: rest.End, End: round.Span.End})
 		}
+	}
+	f.read(round, since, pieces)
+}
+
+// read ends a round, whose other keys are idle.
+func (f *watcher) read(round *feed.Round, since int64, pieces []keys.Span) {
+	c := f.w.c
+	end := func() {
+		changes, checkpoint := round.End()
+		f.apply(since, changes, checkpoint)
+		f.later(f.round)
+	}
+	if len(pieces) == 0 && !f.w.stopped {
+		end()
 	}
 	var failure *seampb.Error
 	left := len(pieces)
@@ -110,9 +133,7 @@ func (f *watcher) round() {
 			case failure != nil:
 				f.later(f.round)
 			default:
-				changes, checkpoint := round.End()
-				f.apply(since, changes, checkpoint)
-				f.later(f.round)
+				end()
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/seamkv/seam/internal/kv/raftgroup"
+	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
@@ -57,7 +58,9 @@ func takeImage(n *Node, last *image, replaced func(rangeID, index, term uint64) 
 		return nil, err
 	}
 	for _, r := range log.Ranges() {
-		if err := im.checkLog(r, replaced); err != nil {
+		if r.ID() == replica.FloorLog {
+			continue
+		} else if err := im.checkLog(r, replaced); err != nil {
 			return nil, fmt.Errorf("range %d %w", r.ID(), err)
 		}
 	}

@@ -15,7 +15,7 @@ const FirstOldestSeed = 100_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, queues bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -42,6 +42,8 @@ func mixOf(seed uint64) mix {
 		return mix{backup: true, transactions: seed%4 != 0, cold: seed%5 == 4}
 	case seed/1e9 == FirstFeedSeed/1e9:
 		return mix{feeds: true, transactions: seed%4 != 0, cold: seed%5 == 4, clock: seed%7 == 6}
+	case seed/1e9 == FirstIdleSeed/1e9:
+		return mix{feeds: true, floors: true, transactions: seed%2 != 0, cold: seed%5 == 4, clock: seed%7 == 6}
 	case seed/1e9 == FirstQueueSeed/1e9:
 		return mix{transactions: true, queues: true, cold: seed%5 == 4}
 	case damages(seed):

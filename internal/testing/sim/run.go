@@ -42,7 +42,7 @@ func Run(seed uint64, log Log) Result {
 	c.config.Pace = rough
 	c.Logf("%d nodes of %d workers, %+v, %+v", config.Nodes, config.Workers, config.Settings, rough)
 	backups := make(map[*identity]*disk.Disk)
-	if c.watched = mix.feeds; mix.backup {
+	if c.watched, c.floored = mix.feeds, mix.floors; mix.backup {
 		c.follower = &follower{c: c, bucket: backup.InMemory()}
 	}
 	for storms := pick(c, 1, 1, 2); storms > 0 && c.err == nil; storms-- {

@@ -76,7 +76,6 @@ func (q *Queue) seekAdvance(to int64) {
 // AdvanceTo makes sure that an entry will raise the closed timestamp that far, and that
 // the followers hear promptly when it has. No request raises it past the clock's limit.
 func (q *Queue) AdvanceTo(to int64) {
-	l, now := q.leading, q.env.Peers.Now()
 	if q.gate.State() != lifecycle.Live {
 		return
 	}
@@ -84,11 +83,27 @@ func (q *Queue) AdvanceTo(to int64) {
 		q.clock.WakeIn(min(time.Duration(to-limit), parkTimeout)) // for the calls that wait
 		return
 	}
-	// An entry comes to nothing if a split or a Freeze gets in before it, so only
-	// one that is yet to be applied can be counted on.
-	coming := to <= l.newestProposed && q.raft.Applied().Index < l.newestIndex
-	if to > q.machine.Data.Closed && !coming {
-		q.proposeWrites(&wire.Writes{Proposed: max(now, to)})
+	if !q.willClose(to) {
+		q.proposeWrites(&wire.Writes{Proposed: max(q.env.Peers.Now(), to)})
 	}
 	q.raft.Replicator().HurryNotices()
+}
+
+// willClose reports whether the log already raises the closed timestamp so far.
+func (q *Queue) willClose(to int64) bool {
+	// An entry comes to nothing if a split or a Freeze gets in before it, so only
+	// one that is yet to be applied can be counted on.
+	l := q.leading
+	coming := to <= l.newestProposed && q.raft.Applied().Index < l.newestIndex
+	return to <= q.machine.Data.Closed || coming
+}
+
+// LogFloor has the range close its store's floor, ahead of a change. After that its keys may be in another range, or
+// its leader elected by other voters or disks, which have promised nothing (R70). It reports whether the log had room.
+func (q *Queue) LogFloor() (ok bool) {
+	floor := q.env.Floor.Get()
+	if ok = floor == 0 || q.willClose(floor); !ok {
+		_, ok = q.proposeWrites(&wire.Writes{Proposed: floor})
+	}
+	return ok
 }

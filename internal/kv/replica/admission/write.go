@@ -147,6 +147,8 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 func (q *Queue) proposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 	if len(writes.Writes) == 0 { // reads will be answered at it
 		writes.Proposed = seampb.Round(writes.Proposed)
+	} else {
+		writes.Proposed = max(writes.Proposed, q.env.Floor.Get()+1) // R70
 	}
 	q.RaiseHighWater(writes)
 	if index, ok = q.raft.ProposeWrites(writes); ok {

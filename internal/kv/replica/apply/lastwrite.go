@@ -31,10 +31,26 @@ type lastWrite struct {
 
 // lastWrites tiles the range with what is known of its writes.
 func (m *Machine) lastWrites() []lastWrite {
-	if l := m.lastWritten; l.generation == m.Desc().Generation && l.closed == m.Data.Closed && l.parts != nil {
-		return l.parts
+	if m.knowsLastWrites() {
+		return m.lastWritten.parts
 	}
 	return []lastWrite{{m.Desc().Span(), m.Data.Closed}}
+}
+
+func (m *Machine) knowsLastWrites() bool {
+	l := &m.lastWritten
+	return l.closed == m.Data.Closed && l.parts != nil && l.generation == m.Desc().Generation
+}
+
+// LastWritten is Written for all the range's keys.
+func (m *Machine) LastWritten() (latest int64) {
+	if !m.knowsLastWrites() {
+		return m.Data.Closed
+	}
+	for _, p := range m.lastWritten.parts {
+		latest = max(latest, p.written)
+	}
+	return latest
 }
 
 // keepLastWrites carries the parts over an entry that wrote nothing.

@@ -61,6 +61,7 @@ type View struct {
 	Span        keys.Span
 	GCThreshold int64
 	Tombstones  mvcc.Tombstones
+	Roll        Roll
 
 	// Start is known even before the replica is initialized.
 	Start []byte
@@ -75,6 +76,14 @@ type View struct {
 	// its pinned data is no longer the replica's.
 	Epoch     uint64
 	Snapshots uint32
+}
+
+// A Roll sums up a RangeState for its store's promise of a floor (R70).
+type Roll struct {
+	// Digest is of the range's ID, its generation and its voters' recorded incarnations, and Voters of their stores.
+	Digest, Voters uint64
+	// Open is set if nothing in the state keeps readers out.
+	Open bool
 }
 
 // Followed is the index as of which Latest is.

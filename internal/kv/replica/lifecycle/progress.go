@@ -13,6 +13,8 @@ type Progress struct {
 	// Fresh is Closed, but no later than the clock was when it got there. One that
 	// was pushed ahead says nothing of how long ago the replica had news.
 	Fresh int64
+	// Written is a time after which the range has no change.
+	Written int64
 	Sizes
 }
 
@@ -22,7 +24,7 @@ type Sizes struct{ Live, Stored, Data, History int64 }
 // progress moves on in place, for as long as the rest of its view stays true.
 type progress struct {
 	applied                     atomic.Uint64
-	closed, fresh               atomic.Int64
+	closed, fresh, written      atomic.Int64
 	live, stored, data, history atomic.Int64
 }
 
@@ -35,6 +37,7 @@ func (p *progress) Advance(to Progress) {
 	}
 	p.closed.Store(to.Closed)
 	p.fresh.Store(to.Fresh)
+	p.written.Store(to.Written)
 	p.applied.Store(to.Applied)
 	setSize(&p.live, to.Live)
 	setSize(&p.stored, to.Stored)
@@ -56,6 +59,9 @@ func (p *progress) Closed() int64 { return p.closed.Load() }
 
 // Fresh is that of [Progress].
 func (p *progress) Fresh() int64 { return p.fresh.Load() }
+
+// Written is that of [Progress]. One that is read after Applied covers that entry.
+func (p *progress) Written() int64 { return p.written.Load() }
 
 // Sizes may be of different moments.
 func (p *progress) Sizes() Sizes {

@@ -26,6 +26,8 @@ type entry struct {
 	// holds has a bit for each key.
 	holds  uint8
 	frozen bool
+	// recorded has a bit for each store whose second incarnation the range has recorded (R19).
+	recorded uint8
 	// writes counts each key's versions up to T.
 	writes [keys]uint8
 }
@@ -48,6 +50,8 @@ type replica struct {
 	log
 	term, applied uint8
 	exists, leads bool
+	// inherited is the latest floor among a leader's votes.
+	inherited side
 }
 
 func (r *replica) state() entry { return r.entries[r.applied] }
@@ -56,6 +60,7 @@ func (r *replica) state() entry { return r.entries[r.applied] }
 type row struct {
 	given       bool
 	store, term uint8
+	recorded    uint8
 	// The rest is only in a leader's row.
 	index, holds uint8
 	writes       [keys]uint8
@@ -63,13 +68,15 @@ type row struct {
 
 // A budget is how many more of each event there may be.
 type budget struct {
-	writes, locks, splits, merges, elections, restarts uint8
+	writes, locks, splits, merges, elections, restarts, returns uint8
 	// deposed begins the search with an election in the right range, which its leader has not heard of.
 	deposed bool
 }
 
 type cluster struct {
-	floors    [stores]side
+	floors [stores]side
+	// returned has a bit for each store that has come back with the disk that it had at the start.
+	returned  uint8
 	replicas  [2][stores]replica
 	committed [2]log
 	// asked is the range that the reader is closing. One leader's row and one witness's are a majority.
@@ -115,6 +122,10 @@ const (
 	noLaterTerm      guard = "a witness has no later term"
 	witnessHasRow    guard = "a witness has the replica"
 	answerNamesFloor guard = "an answer counts only up to its own floor"
+	recordAboveFloor guard = "the record of an incarnation is above the floor"
+	onlyRecorded     guard = "only a recorded incarnation answers"
+	sameRecords      guard = "a witness has applied the same records as the leader"
+	oldDiskIsDoubted guard = "an old disk's vote counts only with all the others"
 	waitForIndex     guard = "a replica is read only once it has applied the row's index"
 )
 
@@ -130,6 +141,14 @@ func (m rangesModel) moves(c *cluster, try func(string, func(*cluster))) {
 				if m.without == floorIsSynced {
 					c.floors[s] = upToT
 				}
+			})
+		}
+		if c.returns > 0 {
+			try("old disk", func(c *cluster) {
+				c.returns--
+				c.floors[s], c.returned = upToT, c.returned|1<<s
+				c.replicas[left][s] = replica{term: 1, exists: true}
+				c.replicas[left][s].entries[0] = c.committed[left].entries[0]
 			})
 		}
 		for r := range c.replicas {
@@ -154,10 +173,13 @@ func (m rangesModel) moves(c *cluster, try func(string, func(*cluster))) {
 
 func (m rangesModel) answers(c *cluster, s int, try func(string, func(*cluster))) {
 	at := &c.replicas[c.asked][s]
+	if !c.trusts(at, s) && m.without != onlyRecorded {
+		return
+	}
 	if !c.leader.given && m.idle(at) {
 		try("leader answers", func(c *cluster) {
 			c.floors[s] = afterT
-			c.leader = row{true, uint8(s), at.term, at.applied, at.state().holds, at.state().writes}
+			c.leader = row{true, uint8(s), at.term, at.state().recorded, at.applied, at.state().holds, at.state().writes}
 			if m.without == boundsFromRow {
 				c.leader.holds = at.entries[0].holds
 			}
@@ -168,9 +190,14 @@ func (m rangesModel) answers(c *cluster, s int, try func(string, func(*cluster))
 			if m.without != answerNamesFloor { // Otherwise this answers an earlier round.
 				c.floors[s] = afterT
 			}
-			c.witness = row{given: true, store: uint8(s), term: at.term}
+			c.witness = row{given: true, store: uint8(s), term: at.term, recorded: at.state().recorded}
 		})
 	}
+}
+
+// trusts reports whether a replica counts a store's words in full (R19).
+func (c *cluster) trusts(r *replica, s int) bool {
+	return (r.state().recorded^c.returned)&(1<<s) == 0
 }
 
 func (m rangesModel) idle(r *replica) bool {
@@ -192,7 +219,7 @@ func (m rangesModel) proposals(c *cluster, r, s int, try func(string, func(*clus
 			e := tip
 			e.term = c.replicas[r][s].term
 			if above == "" || m.without != above {
-				e.next = max(e.next, c.floors[s])
+				e.next = max(e.next, c.floors[s], c.replicas[r][s].inherited)
 			}
 			change(&c.budget, &e)
 			c.replicas[r][s].add(e)
@@ -202,6 +229,9 @@ func (m rangesModel) proposals(c *cluster, r, s int, try func(string, func(*clus
 		if c.writes > 0 && tip.holds&(1<<k) != 0 && (k == 0 || tip.grant == 0) {
 			propose("write", writeAboveFloor, func(b *budget, e *entry) { b.writes--; e.write(k, e.next) })
 		}
+	}
+	if tip.recorded != c.returned {
+		propose("record", recordAboveFloor, func(_ *budget, e *entry) { e.recorded = c.returned })
 	}
 	if c.locks > 0 && tip.holds&lastKey != 0 && tip.grant == 0 {
 		propose("lock", grantAboveFloor, func(b *budget, e *entry) { b.locks--; e.grant = e.next })
@@ -233,19 +263,28 @@ func (e *entry) write(key int, at side) {
 }
 
 func (m rangesModel) elect(c *cluster, r, s, peer int) {
-	candidate, voter := &c.replicas[r][s], &c.replicas[r][peer]
-	mine, theirs := candidate.tip().term, voter.tip().term
-	if mine < theirs || mine == theirs && candidate.last < voter.last {
-		return
+	candidate, voters := &c.replicas[r][s], []int{peer}
+	if (!c.trusts(candidate, s) || !c.trusts(candidate, peer)) && m.without != oldDiskIsDoubted {
+		voters = append(voters, 0+1+2-s-peer) // a wide quorum
+	}
+	term := candidate.term + 1
+	for _, v := range voters {
+		voter := &c.replicas[r][v]
+		mine, theirs := candidate.tip().term, voter.tip().term
+		if term = max(term, voter.term+1); mine < theirs || mine == theirs && candidate.last < voter.last {
+			return
+		}
 	}
 	c.elections--
-	term := max(candidate.term, voter.term) + 1
-	candidate.term, candidate.leads, voter.term, voter.leads = term, true, term, false
-	first := candidate.tip()
-	first.term, first.next = term, max(first.next, c.floors[s])
-	if m.without != voteCarriesFloor {
-		first.next = max(first.next, c.floors[peer])
+	candidate.term, candidate.leads, candidate.inherited = term, true, 0
+	for _, v := range voters {
+		voter := &c.replicas[r][v]
+		if voter.term, voter.leads, voter.inherited = term, false, 0; m.without != voteCarriesFloor {
+			candidate.inherited = max(candidate.inherited, c.floors[v])
+		}
 	}
+	first := candidate.tip()
+	first.term = term
 	// The mistake is to answer before the first entry is logged. It is planted for one term, so that a later leader can commit.
 	if m.without != entryOfOwnTerm || c.elections == 0 {
 		candidate.add(first)
@@ -259,7 +298,7 @@ func (c *cluster) replicate(r, s, peer int) {
 		return
 	}
 	follower.log, follower.term, follower.leads = leader.log, leader.term, false
-	if leader.tip().term == leader.term && leader.last > c.committed[r].last {
+	if c.trusts(leader, s) && c.trusts(leader, peer) && leader.tip().term == leader.term && leader.last > c.committed[r].last {
 		c.committed[r] = leader.log
 	}
 }
@@ -287,7 +326,7 @@ func (c *cluster) apply(r, s int) {
 // closed reports whether the reader takes the range to be closed at T.
 func (m rangesModel) closed(c *cluster) bool {
 	witnessed := c.witness.given && c.witness.store != c.leader.store &&
-		(c.witness.term <= c.leader.term || m.without == noLaterTerm)
+		(c.witness.term <= c.leader.term || m.without == noLaterTerm) && (c.witness.recorded == c.leader.recorded || m.without == sameRecords)
 	return c.leader.given && (witnessed || m.without == majority)
 }
 

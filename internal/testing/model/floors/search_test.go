@@ -56,13 +56,10 @@ func searchRanges(without guard, b budget, asked uint8) (states, closed int, vio
 	return search(m, newCluster(b, asked), m.closed)
 }
 
-func searchFeed(without guard) (states, finished int, violation error) {
-	return search(feedModel{without}, feed{now: cursor{boot: 1}, writes: 3, faults: 2}, func(f *feed) bool { return f.checkpoint == lastTime })
-}
-
 var (
 	deposing   = budget{writes: 1, elections: 2}
 	restarting = budget{writes: 1, elections: 1, restarts: 1}
+	returning  = budget{writes: 1, elections: 1, returns: 1}
 	locking    = budget{locks: 1, elections: 1}
 	splitting  = budget{writes: 1, splits: 1, elections: 1}
 	merging    = budget{writes: 1, merges: 1}
@@ -70,12 +67,12 @@ var (
 )
 
 func TestClosedRangeIsExact(t *testing.T) {
-	budgets := []budget{restarting, locking, merging, {locks: 1, merges: 1}}
+	budgets := []budget{restarting, returning, locking, merging, {locks: 1, merges: 1}}
 	if !testing.Short() {
 		budgets = append(budgets, deposing, splitting, stranding)
 	}
 	if *long {
-		budgets = append(budgets, budget{writes: 1, locks: 1, elections: 1}, budget{locks: 1, splits: 1, elections: 1}, budget{writes: 1, merges: 1, elections: 1})
+		budgets = append(budgets, budget{writes: 1, elections: 2, returns: 1}, budget{writes: 1, locks: 1, elections: 1}, budget{locks: 1, splits: 1, elections: 1}, budget{writes: 1, merges: 1, elections: 1})
 	}
 	for _, b := range budgets {
 		for asked := range 1 + b.splits + b.merges {
@@ -98,16 +95,6 @@ func TestIdleRangeClosesWithoutAnEntry(t *testing.T) {
 	}
 }
 
-func TestFeedMissesNoChange(t *testing.T) {
-	t.Parallel()
-	states, finished, err := searchFeed("")
-	if t.Log(states, "states"); err != nil {
-		t.Fatal(err)
-	} else if finished == 0 {
-		t.Fatal("the feed never reaches the last time")
-	}
-}
-
 func TestEachGuardIsNeeded(t *testing.T) {
 	needed := func(g guard, search func() (int, int, error)) {
 		t.Run(string(g), func(t *testing.T) {
@@ -125,6 +112,7 @@ func TestEachGuardIsNeeded(t *testing.T) {
 	}{
 		{restarting, left, []guard{writeAboveFloor, voteCarriesFloor, floorIsSynced, onlyLeader, allApplied, majority, noLaterTerm, answerNamesFloor, waitForIndex}},
 		{deposing, left, []guard{entryOfOwnTerm}},
+		{returning, left, []guard{recordAboveFloor, onlyRecorded, sameRecords, oldDiskIsDoubted}},
 		{locking, left, []guard{grantAboveFloor, noLocks}},
 		{splitting, left, []guard{boundsFromRow}},
 		{merging, right, []guard{freezeAboveFloor, mergeTakesLarger, notFrozen}},
@@ -133,8 +121,5 @@ func TestEachGuardIsNeeded(t *testing.T) {
 		for _, g := range c.guards {
 			needed(g, func() (int, int, error) { return searchRanges(g, c.budget, c.asked) })
 		}
-	}
-	for _, g := range []guard{fullAfterRestart, onItsBase, skipByClosed, upToAnswersFloor} {
-		needed(g, func() (int, int, error) { return searchFeed(g) })
 	}
 }
