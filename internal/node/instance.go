@@ -247,13 +247,7 @@ func (in *instance) facts() *membership.Facts {
 	disk := in.n.diskUsage()
 	usage.DataBytes, usage.DiskBytes, usage.FreeBytes = stats.DataBytes, int64(disk.TotalBytes), int64(disk.AvailBytes)
 	if stats.Waiting > 0 {
-		for _, info := range in.store.Replicas() {
-			usage.WaitingFor = append(usage.WaitingFor, info.WaitingFor...)
-			usage.OldDisks = append(usage.OldDisks, info.OldDisks...)
-		}
-		slices.Sort(usage.WaitingFor)
-		slices.Sort(usage.OldDisks)
-		usage.WaitingFor, usage.OldDisks = slices.Compact(usage.WaitingFor), slices.Clone(slices.Compact(usage.OldDisks))
+		usage.WaitingFor, usage.OldDisks = slices.Clone(in.troubles.waitingFor), in.troubles.oldDisks
 	}
 	in.explainDoubt(usage, stats.Unrecorded)
 	usage.WaitingFor = slices.Clone(usage.WaitingFor[:min(len(usage.WaitingFor), maxWaitingFor)])

@@ -12,11 +12,11 @@ func TestHalfOfAPartitionCountsAsOutnumbered(t *testing.T) {
 		stores, side uint64
 		want         bool
 	}{{1, 1, false}, {3, 1, true}, {3, 2, false}, {4, 2, true}, {4, 3, false}, {5, 2, true}, {5, 3, false}, {6, 3, true}, {6, 4, false}} {
-		var routes []*seampb.Route
+		var sets []*seampb.VoterSet
 		for i := range c.stores {
-			routes = append(routes, &seampb.Route{Range: &seampb.Descriptor{Members: []*seampb.Member{{Store: i + 1}, {Store: c.stores}}}})
+			sets = append(sets, &seampb.VoterSet{Stores: []uint64{i + 1, c.stores}})
 		}
-		if got := missesHalfTheVoters(routes, func(store uint64) bool { return store <= c.side }); got != c.want {
+		if got := missesHalfTheVoters(sets, func(store uint64) bool { return store <= c.side }); got != c.want {
 			t.Errorf("%d of %d stores are outnumbered: %v", c.side, c.stores, got)
 		}
 	}

@@ -202,5 +202,5 @@ func (s *restoreService) changeHold(ctx context.Context, req *restore.Request, c
 
 func (n *Node) closedForRestore() bool {
 	in := n.instance.Load()
-	return in != nil && in.store.Stats().Closed > 0
+	return in != nil && in.store.Restoring() > 0
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -14,9 +15,12 @@ type troubles struct {
 	watch         health.Watch
 	epoch, nextAt time.Time
 	latest        []*seampb.Trouble
+	// These are what the replicas then waited for, as in a seampb.ReplicaInfo.
+	waitingFor, oldDisks []uint64
 }
 
-const longestUnwatched = 2 * time.Second
+// Each ailing replica beyond freeReplicas puts the next look off further, since the store then has better things to do.
+const longestUnwatched, ailingPause = 2 * time.Second, 20 * time.Microsecond
 
 // get is called by one goroutine at a time.
 func (t *troubles) get(s *store.Running) []*seampb.Trouble {
@@ -24,8 +28,22 @@ func (t *troubles) get(s *store.Running) []*seampb.Trouble {
 		if t.epoch.IsZero() {
 			t.epoch = began
 		}
-		t.latest = t.watch.Look(began.Sub(t.epoch), s.ID(), s.Replicas())
-		t.nextAt = began.Add(min(500*time.Since(began), longestUnwatched))
+		ailing := s.Ailing()
+		t.latest, t.waitingFor, t.oldDisks = t.watch.Look(began.Sub(t.epoch), s.ID(), ailing), nil, nil
+		for _, info := range ailing {
+			t.waitingFor, t.oldDisks = addNew(t.waitingFor, info.WaitingFor), addNew(t.oldDisks, info.OldDisks)
+		}
+		t.nextAt = began.Add(min(500*time.Since(began), longestUnwatched) + time.Duration(max(len(ailing)-freeReplicas, 0))*ailingPause)
 	}
 	return t.latest
+}
+
+// addNew keeps a list in order.
+func addNew(list, stores []uint64) []uint64 {
+	for _, store := range stores {
+		if i, found := slices.BinarySearch(list, store); !found {
+			list = slices.Insert(list, i, store)
+		}
+	}
+	return list
 }

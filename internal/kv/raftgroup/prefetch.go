@@ -47,3 +47,6 @@ func (l *Log) PrefetchCommit(depth int) {
 		prefetch.Value(l.entries)
 	}
 }
+
+// PrefetchWait fetches what Wait reads. It may be called from anywhere.
+func (t *Tally) PrefetchWait() { prefetch.Value(&t.awaited) }

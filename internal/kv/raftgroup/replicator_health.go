@@ -72,6 +72,14 @@ func (r *Replicator) Describe(info *seampb.ReplicaInfo) {
 	info.Behind, info.Proposed, info.Full = slices.Clone(c.behind), c.proposed, c.full
 }
 
+// Sound reports whether Describe has nothing to tell of a leader that has applied so much. It may be called from anywhere.
+func (r *Replicator) Sound(applied uint64) bool {
+	c := &r.condition
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.behind) == 0 && c.proposed <= applied && !c.full
+}
+
 // noteCondition runs whenever a leader has looked at its followers.
 func (r *Replicator) noteCondition() {
 	if !r.leads() {

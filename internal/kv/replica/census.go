@@ -12,8 +12,8 @@ import (
 
 // counted is a replica's part of what its store counts of all its ranges' voters.
 type counted struct {
-	// These are set while it counts in Env.outrun and Env.alone.
-	outrun, alone bool
+	// These are set while it counts in Env's of the same names.
+	outrun, alone, unrecorded, restoring bool
 	// fellows is its part of Env.fellows, or nil.
 	fellows *quorum.Config
 }
@@ -22,7 +22,15 @@ func (c *counted) update(env *Env, v *lifecycle.View) {
 	c.countOutrun(env, v)
 	c.countFellows(env, v)
 	c.countAlone(env, v)
+	recount(&env.unrecorded, &c.unrecorded, v.Unrecorded && v.State != lifecycle.Cleared) // until then a restart would bring it back
+	recount(&env.restoring, &c.restoring, v.State < lifecycle.Destroyed && v.RangeState.Restoring())
 }
+
+// Unrecorded counts the voters that have yet to apply the record of the store's incarnation (R19).
+func (e *Env) Unrecorded() int { return int(e.unrecorded.Load()) }
+
+// Restoring counts the replicas that refuse applications, because of a restore.
+func (e *Env) Restoring() int { return int(e.restoring.Load()) }
 
 // countOutrun follows the directory's learning of a view. A range gets new voters by two changes, which a majority of
 // the old ones must log, but need not apply (R20). So a replica that has fewer to apply knows who can commit a write.

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 )
@@ -40,6 +43,29 @@ func (r *Replica) PrefetchForAppend(depth int) {
 	}
 	if r.raft.Prefetch(depth); depth == 0 {
 		prefetch.Value(&r.gate)
+	}
+}
+
+// Prefetched yields some replicas, and has fetched the view of each. It may be called from anywhere.
+func Prefetched(all []*Replica) iter.Seq[*Replica] {
+	return func(yield func(*Replica) bool) {
+		for group := range slices.Chunk(all, prefetch.Group) {
+			for _, r := range group {
+				prefetch.Value(&r.front)
+				prefetch.Value(&r.requests.Reader)
+				prefetch.Value(&r.checker)
+				r.raft.Tally().PrefetchWait()
+			}
+			for _, r := range group {
+				prefetch.Value(r.View())
+				prefetch.Value(r.checker)
+			}
+			for _, r := range group {
+				if !yield(r) {
+					return
+				}
+			}
+		}
 	}
 }
 

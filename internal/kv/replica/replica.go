@@ -160,6 +160,19 @@ func (r *Replica) logger() *slog.Logger { return r.env.Logger.With("range", r.ra
 // Info describes the replica as last published. It may be called from anywhere.
 func (r *Replica) Info() *seampb.ReplicaInfo { return r.info(r.View()) }
 
+// MayAil is true if Info may show anything that package health or a node's readiness looks for. It may be called from anywhere.
+func (r *Replica) MayAil() bool {
+	switch v := r.View(); {
+	case v.State >= lifecycle.Destroyed:
+		return false
+	case v.State != lifecycle.Live, !v.Trusted, v.Leader == 0, v.Halted != "", !v.Roll.Open, v.Recall.InDoubt():
+		return true
+	default:
+		wait := r.raft.Tally().Wait()
+		return len(wait.Stores)+len(wait.OldDisks) > 0 || r.requests.Timeouts() > 0 || r.checker.NoCopy() || v.Leader == r.env.Store && !r.raft.Replicator().Sound(v.Applied())
+	}
+}
+
 func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info := &seampb.ReplicaInfo{
 		Route: v.Route(), State: v.State.String(), Applied: v.Applied(), Closed: v.Closed(), GcThreshold: v.GCThreshold,

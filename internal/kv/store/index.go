@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -18,6 +17,8 @@ import (
 type index struct {
 	mu       sync.RWMutex
 	replicas map[uint64]*replica.Replica
+	// sorted is the replicas by ID, or nil if one has come or gone since.
+	sorted []*replica.Replica
 	// holders is replaced under mu, and read without it.
 	holders atomic.Pointer[keys.Map[*replica.Replica]]
 }
@@ -32,13 +33,14 @@ func (x *index) init() {
 func (x *index) add(r *replica.Replica) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.replicas[r.RangeID()] = r
+	x.replicas[r.RangeID()], x.sorted = r, nil
 }
 
 func (x *index) remove(r *replica.Replica) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	delete(x.replicas, r.RangeID())
+	x.sorted = nil
 }
 
 func (x *index) get(rangeID uint64) *replica.Replica {
@@ -69,14 +71,22 @@ func (x *index) len() int {
 func (x *index) unordered() []*replica.Replica {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
+	if x.sorted != nil {
+		return slices.Clone(x.sorted)
+	}
 	return slices.AppendSeq(make([]*replica.Replica, 0, len(x.replicas)), maps.Values(x.replicas))
 }
 
 // all returns the replicas in the order of their ranges' IDs.
 func (x *index) all() []*replica.Replica {
-	all := x.unordered()
-	slices.SortFunc(all, func(a, b *replica.Replica) int { return cmp.Compare(a.RangeID(), b.RangeID()) })
-	return all
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.sorted == nil {
+		for _, id := range slices.Sorted(maps.Keys(x.replicas)) {
+			x.sorted = append(x.sorted, x.replicas[id])
+		}
+	}
+	return slices.Clone(x.sorted)
 }
 
 // holder returns the replica that holds a key, or nil.

@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -98,6 +99,16 @@ func (s *Store) Replicas() []*seampb.ReplicaInfo {
 	return infos
 }
 
+// Ailing is Replicas, without those that plainly have nothing amiss. It is far cheaper.
+func (s *Store) Ailing() (infos []*seampb.ReplicaInfo) {
+	for r := range replica.Prefetched(s.index.all()) {
+		if r.MayAil() {
+			infos = append(infos, r.Info())
+		}
+	}
+	return infos
+}
+
 // Stats are counts since the store was opened, and its present size.
 type Stats struct {
 	// These are counted once, by the range's leader.
@@ -159,7 +170,7 @@ func (s *Store) Stats() Stats {
 		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()), Pace: s.env.Peers.Pace(s.env.Store),
 		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(), Relayed: s.env.Peers.Relayed(),
 	}
-	for _, r := range s.index.unordered() {
+	for r := range replica.Prefetched(s.index.unordered()) {
 		v := r.View()
 		if v.State >= lifecycle.Destroyed {
 			continue
@@ -178,9 +189,6 @@ func (s *Store) Stats() Stats {
 		} else if v.RangeState.GetDisputed() {
 			stats.Disputed++
 		}
-		if v.RangeState.Restoring() {
-			stats.Closed++
-		}
 		if v.Halted != "" {
 			stats.Halted++
 		}
@@ -193,7 +201,7 @@ func (s *Store) Stats() Stats {
 		}
 		stats.countPolicy(v.RangeState.GetRange(), v.Leader == s.env.Store)
 	}
-	stats.Unrecorded = max(s.unrecordedReplicas(), s.unrecorded.count(s.recordedAt))
+	stats.Unrecorded, stats.Closed = s.Unrecorded(), s.Restoring()
 	return stats
 }
 
@@ -213,17 +221,11 @@ func (stats *Stats) countPolicy(d *seampb.Descriptor, leads bool) {
 	}
 }
 
-func (s *Store) unrecordedReplicas() (n int) {
-	for _, r := range s.index.unordered() {
-		if v := r.View(); v.Unrecorded && v.State != lifecycle.Cleared { // until then a restart would bring it back
-			n++
-		}
-	}
-	return n
-}
-
 // Unrecorded is that of Stats.
-func (s *Store) Unrecorded() int { return s.Stats().Unrecorded }
+func (s *Store) Unrecorded() int { return max(s.env.Unrecorded(), s.unrecorded.count(s.recordedAt)) }
+
+// Restoring is Stats.Closed.
+func (s *Store) Restoring() int { return s.env.Restoring() }
 
 // Audit looks for data and staged files that have no owner.
 func (s *Store) Audit() (problems []string, err error) {

@@ -38,6 +38,11 @@ func (s site) Suffice(stores []uint64) bool {
 	if !only && s.runtime.Mono() < s.opened+meetWithin {
 		return false
 	}
+	if only && len(stores) > 1 {
+		return true
+	} else if len(stores) == 1 && !s.env.VotesAlone() { // heartbeats wait for this answer, so a store that is late with them must not look at each range
+		return false
+	}
 	among := func(m *seampb.Member) bool { return slices.Contains(stores, m.Store) }
 	for held := range s.index.holders.Load().Overlapping(keys.Span{}) {
 		if held.Value == nil {
@@ -48,7 +53,7 @@ func (s site) Suffice(stores []uint64) bool {
 			return true
 		}
 	}
-	return only && len(stores) > 1
+	return false
 }
 
 // watchClocks keeps in touch with a store on each of a few other machines.

@@ -52,11 +52,14 @@ func (s *Store) UnrecordedAsFarAsKnown() int {
 	s.unrecorded.mu.Lock()
 	rest := unrecordedKeys{remain: s.unrecorded.remain, from: s.unrecorded.from}
 	s.unrecorded.mu.Unlock()
+	if n := s.env.Unrecorded(); n > 0 {
+		return n
+	}
 	gaps := s.env.Directory.Gaps(keys.Span{Start: rest.from})
-	return max(s.unrecordedReplicas(), rest.count(func(key []byte) (end []byte, ok bool) {
+	return rest.count(func(key []byte) (end []byte, ok bool) {
 		if i := slices.IndexFunc(gaps, func(gap keys.Span) bool { return gap.Contains(key) }); i >= 0 {
 			return gaps[i].End, true
 		}
 		return s.recordedAt(key)
-	}))
+	})
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/hedge"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 const (
@@ -255,8 +256,12 @@ func (c *Client) exchange(ctx context.Context, addr string, requests []*seampb.R
 }
 
 func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
+	return c.routesOf(ctx, keys.Span{})
+}
+
+func (c *Client) routesOf(ctx context.Context, span keys.Span) (*seampb.RoutesResponse, error) {
 	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
-		resp, err := seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{})
+		resp, err := seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End})
 		return resp, cmp.Or(err, c.recognize(resp.GetCluster()))
 	})
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -19,33 +20,61 @@ const (
 	confirmWithin = 8 * time.Second
 	// confirmRound outlasts a replica's wait for its leader.
 	confirmRound = 2 * time.Second
+	// confirmBatch is how many questions a store has at once.
+	confirmBatch = 512
 	// silentWithin is how long a canvass waits for a node that gossip has given up on.
 	silentWithin = time.Second
 )
 
 // Confirm asks the ranges that hold some spans for their descriptors. It returns once they
-// have all answered, or after some seconds with gaps where they have not.
+// have all answered, or with gaps once no more have for some seconds.
 func (c *Client) Confirm(ctx context.Context, spans ...keys.Span) (*inquiry.Tiling, error) {
-	limited, cancel := context.WithTimeout(ctx, confirmWithin)
-	defer cancel()
-	tiling, hints, addrs := inquiry.NewTiling(), directory.New(), map[uint64]string{}
-	for round := 0; len(tiling.Gaps(spans...)) > 0 && limited.Err() == nil; round++ {
-		if round > 0 {
-			sleep.For(limited, surveyPause)
-		}
-		known, err := c.routes(limited)
-		if err != nil && round == 0 {
-			return nil, err
-		}
-		for _, route := range known.GetRoutes() {
-			hints.Learn(route)
-		}
+	hints, addrs := directory.New(), map[uint64]string{}
+	return c.confirm(ctx, spans, hints, func(store uint64) string { return addrs[store] }, func(ctx context.Context, gaps []keys.Span) error {
+		known, err := c.routesOf(ctx, hull(gaps))
+		hints.LearnAll(known.GetRoutes())
 		for _, a := range known.GetAddresses() {
 			addrs[a.Store] = a.Addr
 		}
-		c.confirmRound(limited, spans, tiling, hints, addrs, questions(tiling.Gaps(spans...), hints, round == 0))
+		return err
+	})
+}
+
+// ConfirmBy is Confirm for a node, which has a directory and the stores' addresses.
+func (c *Client) ConfirmBy(ctx context.Context, hints *directory.Table, addrOf func(store uint64) string, spans ...keys.Span) (*inquiry.Tiling, error) {
+	return c.confirm(ctx, spans, hints, addrOf, func(context.Context, []keys.Span) error { return nil })
+}
+
+func (c *Client) confirm(ctx context.Context, spans []keys.Span, hints *directory.Table, addrOf func(uint64) string,
+	refresh func(context.Context, []keys.Span) error) (*inquiry.Tiling, error) {
+	limited, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f := confirmation{Client: c, tiling: inquiry.NewTiling(), hints: hints, addrOf: addrOf, patience: time.AfterFunc(confirmWithin, cancel)}
+	defer f.patience.Stop()
+	for round, gaps := 0, f.tiling.Gaps(spans...); len(gaps) > 0 && limited.Err() == nil; round, gaps = round+1, f.tiling.Gaps(gaps...) {
+		if round > 0 {
+			sleep.For(limited, surveyPause)
+		}
+		if err := refresh(limited, gaps); err != nil && round == 0 {
+			return nil, err
+		}
+		f.round(limited, gaps, questions(gaps, hints, round == 0))
 	}
-	return tiling, ctx.Err()
+	return f.tiling, ctx.Err()
+}
+
+// hull returns the least span that covers some others.
+func hull(spans []keys.Span) keys.Span {
+	all := spans[0]
+	for _, s := range spans {
+		if bytes.Compare(s.Start, all.Start) < 0 {
+			all.Start = s.Start
+		}
+		if keys.CompareEnds(s.End, all.End) > 0 {
+			all.End = s.End
+		}
+	}
+	return all
 }
 
 // questions returns, by store, what to ask in order to fill some gaps.
@@ -63,33 +92,60 @@ func questions(gaps []keys.Span, hints *directory.Table, leadersOnly bool) map[u
 	return byStore
 }
 
-func (c *Client) confirmRound(ctx context.Context, spans []keys.Span, tiling *inquiry.Tiling, hints *directory.Table,
-	addrs map[uint64]string, questions map[uint64][]*seampb.Request) {
-	ctx, cancel := context.WithTimeout(ctx, confirmRound)
+// A confirmation is one call of Confirm.
+type confirmation struct {
+	*Client
+	hints  *directory.Table
+	addrOf func(store uint64) string
+	// patience ends the call.
+	patience *time.Timer
+
+	mu     sync.Mutex
+	tiling *inquiry.Tiling
+}
+
+// round puts each store's questions in batches, and keeps the answers to each. A store that is slow to answer one is asked no more.
+func (f *confirmation) round(ctx context.Context, gaps []keys.Span, questions map[uint64][]*seampb.Request) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var (
-		mu sync.Mutex
-		wg sync.WaitGroup
-	)
+	var wg sync.WaitGroup
 	for store, requests := range questions {
 		wg.Go(func() {
-			responses, _ := c.exchange(ctx, addrs[store], requests)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, r := range responses {
-				// The address may have passed to another store, even another cluster's.
-				if r.GetReplica().GetRoute().GetLeader() == store {
-					tiling.Take(r)
-				} else if route := r.GetError().GetRoute(); route.GetRange().OnStore(store) != nil {
-					hints.Learn(route)
+			for batch := range slices.Chunk(requests, confirmBatch) {
+				if !f.ask(ctx, store, batch) {
+					break
 				}
 			}
-			if len(tiling.Gaps(spans...)) == 0 {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if gaps = f.tiling.Gaps(gaps...); len(gaps) == 0 {
 				cancel()
 			}
 		})
 	}
 	wg.Wait()
+}
+
+func (f *confirmation) ask(ctx context.Context, store uint64, batch []*seampb.Request) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, confirmRound)
+	defer cancel()
+	responses, err := f.exchange(ctx, f.addrOf(store), batch)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	confirmed := 0
+	for _, r := range responses {
+		// The address may have passed to another store, even another cluster's.
+		if r.GetReplica().GetRoute().GetLeader() == store {
+			f.tiling.Take(r)
+			confirmed++
+		} else if route := r.GetError().GetRoute(); route.GetRange().OnStore(store) != nil {
+			f.hints.Learn(route)
+		}
+	}
+	if confirmed > confirmBatch/8 { // a few ranges that come and go must not keep it for ever
+		f.patience.Reset(confirmWithin)
+	}
+	return err == nil
 }
 
 // canvass puts a request to every store that is not gone, whatever gossip says of it.

@@ -57,7 +57,11 @@ func untroubled(m membership.Member) bool {
 
 // A judgment looks at every range, and every node is asked for one. So each store beyond
 // freeStores makes it last a little longer, and a node's cost does not grow with the cluster.
-const freeStores, judgmentPerStore = 30, 50 * time.Millisecond
+// So does each range beyond freeRanges.
+const (
+	freeStores, judgmentPerStore = 30, 50 * time.Millisecond
+	freeRanges, judgmentPerRange = 10_000, 100 * time.Microsecond
+)
 
 type judgment struct {
 	mu     sync.Mutex
@@ -75,7 +79,7 @@ func (s *Server) RecentStatus(ctx context.Context) (*seampb.StatusResponse, erro
 		if err != nil {
 			return nil, err
 		}
-		j.latest, j.until = status, now.Add(time.Duration(len(status.Nodes)-freeStores)*judgmentPerStore)
+		j.latest, j.until = status, now.Add(max(time.Duration(len(status.Nodes)-freeStores)*judgmentPerStore, (time.Duration(status.Ranges)-freeRanges)*judgmentPerRange))
 	}
 	return j.latest, nil
 }
