@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client/feed"
+	"github.com/seamkv/seam/internal/client/scan"
 )
 
 const (
@@ -189,7 +190,7 @@ func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, erro
 	case o.After < 0:
 		return ChangeBatch{}, invalid("the timestamp %d is negative", o.After)
 	case o.After == 0:
-		written, err := f.lastWritten(ctx)
+		written, err := scan.Latest(scanner{c: f.c, ctx: sharingTimeout(ctx), target: target{leader: true}}, f.span, seampb.Read_CURRENT, true)
 		if err != nil {
 			return ChangeBatch{}, err
 		}
@@ -198,28 +199,6 @@ func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, erro
 	f.cursor = feed.After(o.After, f.span, o.Previous)
 	f.cursor.Fleeting = f.fleeting
 	return f.round(ctx, o.After, 0)
-}
-
-// lastWritten returns a timestamp that is no earlier than any write to the span that has been acknowledged.
-func (f *follower) lastWritten(ctx context.Context) (latest int64, _ error) {
-	rest := []keys.Span{f.span}
-	if voters := f.c.votersIn(ctx, f.span); len(voters) > 0 { // which has also told the client the time
-		latest = f.c.estimate()
-		rest = CloseIdle(ctx, f.c, f.span, latest, latest).Runs().Rest(f.span)
-	}
-	if len(rest) == 1 {
-		page, err := f.c.Scan(ctx, rest[0].Start, rest[0].End, Snapshot(), ForPaging(), KeysOnly(), Limit(1))
-		return max(latest, page.Timestamp), err
-	}
-	w := walk{c: f.c, width: maxWidth, take: func(_ keys.Span, resp *seampb.Response) bool {
-		latest = max(latest, resp.Timestamp)
-		return true
-	}}
-	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
-		return f.c.newRead(ctx, &seampb.Read{Key: piece.Start, End: piece.End, Shape: seampb.Read_BOUNDS, Snapshot: true}, target{leader: true}).wait()
-	}
-	err := w.run(ctx, rest...)
-	return latest, err
 }
 
 // next waits until another round is due, and runs it. One that is on time spreads its reads over most of the interval.

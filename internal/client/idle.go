@@ -14,6 +14,8 @@ import (
 const (
 	// A span of fewer than fewRanges is sooner read than asked about. From manyRanges on, every store that votes is asked.
 	fewRanges, manyRanges = 8, 64
+	// A scan waits for the stores' syncs twice, so it asks about its idle ranges only if it has scanRanges.
+	scanRanges, scanIdleAfter = 256, 5 * time.Second
 	// votersLast is how long the client goes by what it was last told of which stores vote.
 	votersLast = 5 * time.Second
 	// A store is waited for about as long as it would take to read the ranges without it, within these bounds.
@@ -64,11 +66,7 @@ func CloseIdle(ctx context.Context, c *Client, span keys.Span, since, through in
 
 // votersIn returns the stores to ask about a span, if any.
 func (c *Client) votersIn(ctx context.Context, span keys.Span) (stores []uint64) {
-	routes := c.routes.Span(span, manyRanges)
-	if len(routes) < manyRanges && len(c.routes.Gaps(span)) > 0 {
-		c.checkRoutes(ctx, span, manyRanges, false)
-		routes = c.routes.Span(span, manyRanges)
-	}
+	routes := c.firstRoutes(ctx, span, manyRanges)
 	if len(routes) == manyRanges {
 		return c.allVoters(ctx)
 	} else if len(routes) < fewRanges {
@@ -79,6 +77,27 @@ func (c *Client) votersIn(ctx context.Context, span keys.Span) (stores []uint64)
 	}
 	slices.Sort(stores)
 	return slices.Compact(stores)
+}
+
+// firstRoutes asks a node only if the cache lacks some.
+func (c *Client) firstRoutes(ctx context.Context, span keys.Span, limit int) []*seampb.Route {
+	routes := c.routes.Span(span, limit)
+	if len(routes) < limit && len(c.routes.Gaps(span)) > 0 {
+		c.checkRoutes(ctx, span, limit, false)
+		routes = c.routes.Span(span, limit)
+	}
+	return routes
+}
+
+func (s scanner) IdleAfter(span keys.Span) time.Duration {
+	if s.target.addr != "" || len(s.c.firstRoutes(s.ctx, span, scanRanges)) < scanRanges {
+		return 0
+	}
+	return scanIdleAfter
+}
+
+func (s scanner) Idle(span keys.Span, since, through int64) idle.Runs {
+	return CloseIdle(s.ctx, s.c, span, since, through).Runs()
 }
 
 func (c *Client) allVoters(ctx context.Context) []uint64 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/client/idle"
 )
 
 // MaxWidth is the most requests that a walk has in flight.
@@ -39,6 +40,10 @@ type Cluster interface {
 	Tail(span keys.Span, ranges int) keys.Span
 	// Wide reports whether a span seems to have so many leaders that a node should seal it for the caller.
 	Wide(keys.Span) bool
+	// IdleAfter is 0 unless a span seems to have so many ranges that it should ask which have had no write for that long.
+	IdleAfter(keys.Span) time.Duration
+	// Idle returns parts of a span that have no change after since, and in which through is closed (R70). They may be fewer than there are.
+	Idle(span keys.Span, since, through int64) idle.Runs
 	// Transact runs a transaction that only reads, and returns its timestamp. It gives up after so long, or sooner to leave the caller time to go on.
 	Transact(t *seampb.Txn, within time.Duration) (int64, error)
 	// Pause waits for up to that long.

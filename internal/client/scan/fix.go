@@ -143,6 +143,10 @@ func relay(c Cluster, span keys.Span, fresh bool) (timestamp int64, ok bool, err
 }
 
 func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int64, ok bool, err error) {
+	var still stills
+	if len(spans) == 1 && sofar.failed < attemptsByFloors {
+		still, spans = findStills(c, spans[0])
+	}
 	began, needed := c.Now(), min(sofar.lasted[0], sofar.lasted[1])
 	sofar.takesTurns = sofar.failed < mostTurns && needed <= longestTurn && isNarrow(c, spans)
 	pieces, rest, err := look(c, spans, want.fresh, *sofar, needed)
@@ -150,7 +154,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	if err != nil {
 		return 0, false, err
 	}
-	if len(pieces) == 1 && want.provisionalFloor == 0 && want.shut == nil { // one current read is enough, unless the range has just split
+	if len(pieces) == 1 && len(still.runs) == 0 && want.provisionalFloor == 0 && want.shut == nil { // one current read is enough, unless the range has just split
 		resp, err := askOne(c, bounds(pieces[0].Span))
 		return resp.GetTimestamp(), resp.GetWhole(), err
 	}
@@ -172,6 +176,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	if want.shut != nil {
 		timestamp = want.shut()
 	}
+	timestamp = max(timestamp, still.through)
 	for _, p := range pieces {
 		timestamp = max(timestamp, p.closed)
 	}
@@ -180,7 +185,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	}
 	ok, err = seal(c, pieces, timestamp)
 	sofar.lasted[sofar.failed%2] = time.Duration(c.Now() - fenced)
-	return timestamp, ok, err
+	return timestamp, ok && err == nil && still.seal(c, timestamp), err
 }
 
 func isNarrow(c Cluster, spans []keys.Span) bool {
@@ -207,17 +212,25 @@ func look(c Cluster, spans []keys.Span, fresh bool, sofar attempts, needed time.
 		rest = max(rest, time.Duration(resp.Rest))
 		return true
 	}
+	if err := walkAll(c, w, spans); err != nil {
+		return nil, 0, err
+	}
+	return pieces, rest, nil
+}
+
+// walkAll covers some spans, in no order.
+func walkAll(c Cluster, w Walk, spans []keys.Span) (err error) {
 	if len(spans) > 1 {
 		if spans, err = beginTogether(c, w, spans); err != nil {
-			return nil, 0, err
+			return err
 		}
 	}
 	for _, w.Span = range spans {
 		if err := c.Walk(w); err != nil {
-			return nil, 0, err
+			return err
 		}
 	}
-	return pieces, rest, nil
+	return nil
 }
 
 // beginTogether walks the first range of every span at once, and returns what is left of them.

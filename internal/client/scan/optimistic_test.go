@@ -145,3 +145,5 @@ func TestPiecesTileTheSpansWhateverTheRoutesSay(t *testing.T) {
 		}
 	}
 }
+
+func (*model) IdleAfter(keys.Span) time.Duration { return 0 }

@@ -151,25 +151,36 @@ func (s *Scan) readProvisionally(u Uncovered) error {
 
 // pick finds the timestamp for a part of the span. A snapshot scan's is the largest
 // of its ranges', which misses no write that any of them had acknowledged (R2).
-func (s *Scan) pick(part keys.Span) (latest int64, err error) {
+func (s *Scan) pick(part keys.Span) (int64, error) {
 	if s.Mode == seampb.Read_CURRENT && !s.Snapshot {
 		if s.Optimistic {
 			return Instant(s.Cluster, s.Fresh, part)
 		}
 		return Fix(s.Cluster, s.Fresh, part)
 	}
-	w := Walk{Span: part, Width: MaxWidth, Relay: true}
+	return Latest(s.Cluster, part, s.Mode, s.Fresh)
+}
+
+// Latest returns a timestamp no earlier than any that a span's ranges have written at, by current or recent reads. fresh is as in a [Scan].
+func Latest(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (latest int64, _ error) {
+	rest := []keys.Span{span}
+	if mode == seampb.Read_CURRENT {
+		var still stills
+		still, rest = findStills(c, span)
+		latest = still.through
+	}
+	w := Walk{Width: MaxWidth, Relay: true}
 	w.Read = func(piece keys.Span) *seampb.Read {
 		read := bounds(piece)
-		read.Mode, read.Snapshot = s.Mode, true
-		read.Fresh = s.Fresh && s.Mode == seampb.Read_CURRENT && bytes.Equal(piece.Start, part.Start)
+		read.Mode, read.Snapshot = mode, true
+		read.Fresh = fresh && mode == seampb.Read_CURRENT && bytes.Equal(piece.Start, span.Start)
 		return read
 	}
 	w.Take = func(_ keys.Span, resp *seampb.Response) bool {
 		latest = max(latest, resp.Timestamp)
 		return true
 	}
-	err = s.Cluster.Walk(w)
+	err := walkAll(c, w, rest)
 	return latest, err
 }
 

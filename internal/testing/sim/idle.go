@@ -13,6 +13,7 @@ const FirstIdleSeed = 70_000_000_000
 
 const (
 	idleRuns     = "spans that floors showed to be idle"
+	stillRuns    = "spans that floors answered for in scans"
 	verifiedRuns = "idle spans that were read afterwards"
 )
 

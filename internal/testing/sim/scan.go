@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/client/idle"
 	"github.com/seamkv/seam/internal/client/scan"
 )
 
@@ -154,6 +155,25 @@ func (s *scanner) walk(w scan.Walk, span keys.Span) (more bool, err error) {
 }
 
 func (s *scanner) Wide(keys.Span) bool { return false }
+
+func (s *scanner) IdleAfter(keys.Span) time.Duration {
+	if !s.c.floored {
+		return 0
+	}
+	return s.c.between(time.Millisecond, 500*time.Millisecond)
+}
+
+func (s *scanner) Idle(span keys.Span, since, through int64) idle.Runs {
+	q := s.c.Inquire(span, since, through)
+	if q.askSome(func() { s.resume() }); !s.wait(struct{}{}) {
+		return nil
+	}
+	runs := q.Runs()
+	for range runs {
+		s.c.counts.note(stillRuns)
+	}
+	return runs
+}
 
 func (s *scanner) Transact(t *seampb.Txn, within time.Duration) (int64, error) {
 	running := s.c.running()
