@@ -1875,7 +1875,7 @@ type Response struct {
 	Locks []*Lock    `protobuf:"bytes,321,rep,name=locks,proto3" json:"locks,omitempty"`
 	// The answer to a TxnRequest.
 	Result *TxnResult `protobuf:"bytes,150,opt,name=result,proto3" json:"result,omitempty"`
-	// The first coordinator asks that transactions be spread over all nodes.
+	// The coordinator asks that transactions be spread over all nodes.
 	Spread bool `protobuf:"varint,341,opt,name=spread,proto3" json:"spread,omitempty"`
 	// That of the store which answered, if the request named another.
 	Incarnation uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`

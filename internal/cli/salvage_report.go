@@ -187,6 +187,8 @@ func describeLegs(legs []steps.Part, state string) (shown []settledLegJSON) {
 			switch c.Kind {
 			case steps.Put:
 				leg.Writes = append(leg.Writes, "put "+keys.Escape(c.Value))
+			case steps.Add:
+				leg.Writes = append(leg.Writes, fmt.Sprint("add ", c.Delta))
 			case steps.Delete:
 				leg.Writes = append(leg.Writes, "delete")
 			}

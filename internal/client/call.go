@@ -99,6 +99,9 @@ type callState struct {
 	// coordinator is where a transaction was last sent. forwarded is set if it is another client's, and redated once it has been called too old.
 	coordinator        *node
 	forwarded, redated bool
+	// contended is set once it has been sent back for such a key.
+	contended bool
+	counted   *node
 	// sentBack counts the times that a coordinator has had it wait for a range.
 	sentBack int
 
@@ -250,7 +253,10 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	k.c.clock.reach(resp.GetTimestamp())
 	k.c.pending.Add(-1)
 	if step := k.step; step != nil {
-		k.c.routes.Learn(resp.GetReplica().GetRoute())
+		k.countAt(nil)
+		if k.c.routes.Learn(resp.GetReplica().GetRoute()); resp.GetSpread() {
+			k.c.candidates.spreading.heed(k.c.mono())
+		}
 		if incarnation := resp.GetIncarnation(); incarnation != 0 {
 			k.c.nodes.hear(map[uint64]uint64{k.store: incarnation}) // even if another store has taken its address, as a route may never say
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // Any node can coordinate a transaction, but two that want the same keys take turns with them. So every client sends all its
-// transactions to the first store that answers and is fit. No answer depends on that.
+// transactions to the first store that answers and is fit, until that asks it to spread them. No answer depends on that.
 
 const (
 	// A node that is unfit to coordinate is asked again after passOver.
@@ -28,8 +28,9 @@ type candidates struct {
 	listed   atomic.Int64 // mono
 	fetching atomic.Bool
 	// fetches counts those that found no node to use. It belongs to whoever set fetching.
-	fetches  int
-	standIns standIns
+	fetches   int
+	standIns  standIns
+	spreading spreading
 
 	mu sync.Mutex
 	// waiting has the transactions that found no node to use. One timer runs while there are any.
@@ -64,7 +65,7 @@ func (c *Client) coordinator(now time.Duration, skip int) (chosen *node) {
 	if list := cs.list.Load(); list != nil {
 		skip %= len(*list)
 		for _, candidate := range *list {
-			if n := candidate.node; now >= time.Duration(n.unfitUntil.Load()) && n.usable() {
+			if n := candidate.node; n.mayCoordinate(now) {
 				if chosen, skip = n, skip-1; skip < 0 {
 					break
 				}
@@ -75,6 +76,10 @@ func (c *Client) coordinator(now time.Duration, skip int) (chosen *node) {
 		go c.listCandidates(chosen == nil)
 	}
 	return chosen
+}
+
+func (n *node) mayCoordinate(now time.Duration) bool {
+	return now >= time.Duration(n.unfitUntil.Load()) && n.usable()
 }
 
 func (c *Client) listCandidates(needed bool) {

@@ -98,18 +98,21 @@ var errNoCoordinator = &seampb.Error{}
 
 // pickCoordinator is pick for a transaction. One that a node has left unanswered goes to the next.
 func (k *call) pickCoordinator() (*node, *seampb.Error) {
-	if k.coordinator = k.besideRange(); k.coordinator != nil {
+	if k.coordinator, k.req.Txn.Spread = k.besideRange(), false; k.coordinator != nil {
 		return k.coordinator, nil
 	} else if k.coordinator = k.c.coordinator(k.sent, k.turn); k.coordinator == nil {
 		return nil, k.c.stranded(errNoCoordinator)
+	} else if n := k.spreadTo(); n != nil {
+		k.coordinator, k.req.Txn.Spread = n, true
 	}
 	return k.coordinator, nil
 }
 
 // prepareTxn runs under mu, before each attempt. A transaction's dates are fixed by the first that may have been applied.
 func (k *call) prepareTxn() {
+	k.countAt(k.coordinator)
 	req, left := k.req.Txn, k.deadline()-k.sent
-	req.Here, req.Txn.Age = k.turn > 0 || k.scout || k.c.config.Local != nil, int64(k.sent-k.asked)
+	req.Here, req.Txn.Age = req.Spread || k.turn > 0 || k.scout || k.c.config.Local != nil, int64(k.sent-k.asked)
 	if k.forwarded {
 		return
 	}
@@ -131,7 +134,7 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	if e.Message == unknownToRelease03 {
 		e = &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.WhyNotUpgraded}
 	}
-	if e.Unfit {
+	if k.countAt(nil); e.Unfit {
 		k.coordinator.unfitUntil.Store(int64(now + passOver))
 		k.turn, k.scout = 0, false
 	}
@@ -148,6 +151,11 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	}
 	if err := k.verdict(e); err != nil {
 		return false, err
+	}
+	if len(e.Contended) > 0 && req.Spread {
+		k.contended = true
+		k.c.candidates.spreading.markContended(e.Contended, now)
+		return true, nil
 	}
 	k.failures++
 	pause, left := backoff(k.failures), k.deadline()-now

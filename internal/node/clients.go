@@ -80,6 +80,13 @@ func (n *Node) clusterVersion() version.Version {
 	return 0
 }
 
+func (n *Node) spreadFrom() int64 {
+	if in := n.instance.Load(); in != nil {
+		return in.store.Settings().TxnSpreadFrom
+	}
+	return 0
+}
+
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.NewInside(client.Host{
 		Local: local{n.server}, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn, Hindered: rpc.Excuse,
@@ -89,6 +96,7 @@ func (n *Node) makeClient() (err error) {
 	}
 	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now,
 		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf, Version: n.clusterVersion,
+		SpreadFrom: n.spreadFrom,
 	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })
 	return nil

@@ -70,6 +70,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	coordinated := c.n.transactions.Stats()
 	s.counter("txn_coordinated_total", "Transactions that this node's coordinator has committed.", coordinated.Transactions)
 	s.counter("txn_batches_total", "Batches of transactions that this node's coordinator has committed.", coordinated.Batches)
+	s.counter("txn_contended_total", "Transactions that this node sent back to go to the first coordinator, since one of their keys was contended.", coordinated.Contended)
 	s.counter("txn_stood_back_total", "Times that a transaction gave up locks to wait for another.", coordinated.StoodBack)
 	s.counter("txn_sessions_lost_total", "Sessions that this node's coordinator had to give up.", coordinated.LostSessions)
 	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())

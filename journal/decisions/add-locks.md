@@ -1,6 +1,6 @@
 # Add locks
 
-**This is a design and a model. It is not built yet.** The store has only exclusive locks, and one node coordinates.
+Once the first coordinator falls behind, every node coordinates, and adds share their keys (R60 to R63). `txn.spread-from=0` turns that off.
 
 ## The problem
 
@@ -52,8 +52,29 @@ If a salvage or an old disk then loses one's part, the other's add passes for it
 | Have the range remember the grants that it dropped | A range that comes back from an old disk does not know what it has lost. The evidence must be of what did apply. |
 | **Store the grant with the add** | Chosen. Each Lock raises the closed timestamp, so a grant names one lock on a key, and a part applies whole. |
 
-It should cost a few bytes for each session in a version, as the distance from the timestamp back to the grant. That has not been measured. It changes the format of versions and of records,
-so it needs a new cluster version. Receipts last as long as their version. An older question has the answer that it has today when the history is gone.
+It costs a record eight bytes for each such key. Receipts last as long as the history, and a backup leaves them out. So in a span that is in doubt, a counter's latest version no longer vouches for an add.
+
+## What was built
+
+| question | chosen | and not |
+| --- | --- | --- |
+| When do transactions spread? | When the first coordinator's batches are large for 0.3 s. | Always. That takes 1.6 times the CPU at 5,000 a second for the same latency, and has scans and exact reads meet add locks for no gain. |
+| Where is a receipt? | In the version's nonce, which a transaction had no use for. A second session's at that timestamp is a record. | A new format of versions. |
+| What becomes of a key that is absent, or nearly empty? | A lone Lock gets it exclusively, in the same step. So most declines take no further round. | A refusal, as in the prototype. |
+| Who waits for a busy key? | Only the first coordinator has a place in line. Another waits for about three rounds, and then sends the transaction back. The client remembers the key for 0.1 to 1.6 s. | A second, exclusive session. All adds to the key then stop for each of its turns. |
+| How does a get find a gap? | It claims the key at once, and that keeps out only locks that would join another. | The prototype's claim after 10 ms, under which gets starved for 8 s. |
+| Where do deferred adds wait? | In records of 256, of which a full one is written again only when it loses some. There are 512 at most. | Records under their key, which every replica would read for each Lock. |
+
+## What the simulator found
+
+The model had passed all of these.
+
+- **An add went beneath one that had been acknowledged before it was sent**, in 5 of about 200 seeds. It had used a lock that another transaction had asked for earlier.
+  That is still serializable, since adds commute, but a feed would show them in the wrong order. A lock now serves only those that came before it was asked for, and a copy of a Lock serves nobody.
+- **Two adds that were under way at once committed in one order, and had their timestamps in the other.** A write and a get of another key, on a clock 2 ms behind, showed which came first.
+  No current read can see the state between them, so every answer is strictly serializable. To prevent it, the later one would have to ask the counter's range again once it had all its other locks, which is one more round. The guarantees now say so.
+- **After a salvage, one dropped add lock made every later payment on its key "outcome unknown".** The design had called that safe but wide. Its mark now names the grant, and doubts only the adds with that receipt.
+- **A plain write waited 78 ms among four sessions**, since one of them took each gap before it. Its claim now keeps out every Lock.
 
 ## The model
 
@@ -77,5 +98,5 @@ It leaves out these things.
 - A search stops once a timestamp passes 14. Amounts are 1, and floors are 0 or absent. There is no overflow, and no key that is absent or is no counter. Such keys should get no add lock.
 - Only two of the keys split and merge. Homes are not at keys, so a planted mistake simply loses one. Adds share a version within a batch only under an add lock.
 - No lock is really dropped and then audited. The audit's question is asked in every state instead. Old history is never collected, and nothing is restored from a backup, so what a backup does with receipts is open.
-- It shows that nothing deadlocks, but not that nobody starves, which was the prototype's worst fault. A waiting get, write or exclusive Lock will have to keep new add locks out.
-- A lost home makes the list of deferred adds grow without limit. It must be capped, or stored in pieces.
+- It shows that nothing deadlocks, but not that nobody starves, which was the prototype's worst fault. The simulator tests that.
+- It lets a call use any lock that its session has, and has no limit on deferred adds.

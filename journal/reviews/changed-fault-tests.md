@@ -1895,3 +1895,11 @@ The other tests of marks, `TestFailedMarkAcknowledgesNothing` among them, are as
 
 - The `replay` storms' postings now draw a ceiling, a deadline and lines under computed keys, and their audit checks each. Every earlier check still applies to every posting. The draws change what each seed sends.
 - Two tests of the limit on a transaction's keys put 129. They now put 8,193, and the plan's test also requires 129 to be refused if one is a span.
+## Add locks (awaiting a second reader)
+
+No earlier seed or scenario is judged differently. Two checks are looser in the new runs alone.
+
+| check | in the new runs | why |
+| --- | --- | --- |
+| The simulator's order of all operations took a key's versions to take effect in the order of their timestamps. | From seed 71,000,000,000 on, two quiet adds may take effect in either order, if nothing has read or written their key in between. | Seed 71,000,000,106 showed them so, with clocks 2 ms apart. [The decision](../decisions/add-locks.md#what-the-simulator-found) says why no lock can prevent it. The checker of real clusters is as strict as before. |
+| The simulator fails if a range cannot bear out an effect. | Not after the salvage in `TestRepeatsUnderAddLocksAfterASalvageAreAnsweredTruly`. | Under an exclusive lock the grant tells of the doubt, and the range is never asked. That test's own judge still requires a reason for each refusal. |

@@ -27,6 +27,7 @@ type Settings struct {
 	SnapshotBudget int64 // snapshot.max-staged-bytes
 	SnapshotRate   int64 // snapshot.rate, bytes a second sent by one store
 	BackupRate     int64 // backup.rate, bytes a second read by one node
+	TxnSpreadFrom  int64 // txn.spread-from, transactions in a batch; 0 is never, and 1 always
 
 	// given is what Given returns, joined so that Settings can be compared.
 	given string
@@ -52,6 +53,7 @@ func Default() Settings {
 		NodeMemory:      4 << 30,
 		SnapshotBudget:  1 << 30,
 		SnapshotRate:    128 << 20,
+		TxnSpreadFrom:   400,
 		BackupRate:      32 << 20,
 	}
 }

@@ -89,12 +89,20 @@ func (a *attempt) hasEffect(e steps.Effect, ts int64, budget *int) (has bool, re
 			return false, nil, err
 		}
 	}
+	if e.Did == steps.Added { // a version at its timestamp may be another session's
+		if has, err := a.s.HasAdd(a.b, e.Key, ts, e.Grant); has || err != nil || g.Dropped.Name(e.Grant) {
+			return has, nil, err
+		}
+		g.Modified = 0
+	}
 	switch {
 	case g.MayHaveLost(ts, a.memory(new(seampb.RequestMemory))):
 		return false, nil, nil
 	case ts <= a.s.GCThreshold:
 		return true, nil, nil
 	case ts > a.s.Closed: // its part would have raised that
+		return false, nil, nil
+	case e.Did == steps.Added:
 		return false, nil, nil
 	case e.IsSpan():
 		found, resume, err := a.b.FindsLive(e.Span().Intersect(a.bounds), a.s.Tombstones, ts, budget)

@@ -2,6 +2,7 @@ package eval
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -33,20 +34,26 @@ func Unlock(b *mvcc.Batch, s *State, proposed Proposal, step *seampb.SessionStep
 	var room [96]byte
 	var through int64
 	ahead, matched := keysAhead{parts: step.Parts}, 0
-	s.Locks, err = s.Locks.Release(locks.AppendSession(room[:0], step.Session), step.Parts, func(p steps.Part, held steps.Extent) error {
+	session, adds := locks.AppendSession(room[:0], step.Session), folder{attempt: &a}
+	s.Locks, err = s.Locks.Release(session, step.Parts, func(p steps.Part, held steps.Lock) error {
 		ahead.next(b)
 		if through = max(through, p.Through); held.Covers(p.Extent) {
 			matched++
 		}
-		return a.applyPart(p, held)
+		if held.Flags&steps.Adds != 0 {
+			p.Extent = held.Extent
+			return adds.take(session, &p)
+		}
+		return a.applyPart(p, held.Extent)
 	})
+	s.Locks = s.Locks.Defer(adds.folds, adds.deferred, proposed.Applied)
 	for range steps.Parts(step.Parts) {
 		matched--
 	}
 	if matched < 0 {
 		s.MissedAt = proposed.At
 	}
-	if through != 0 {
+	if through != 0 || len(adds.folds) > 0 {
 		// Even a transaction that only read must keep later writes from landing beneath it.
 		s.Closed = max(proposed.after(s.Closed), through)
 	}
@@ -72,6 +79,8 @@ func (a *attempt) applyPart(p steps.Part, held steps.Extent) error {
 
 func (a *attempt) applyChange(c *steps.Change) error {
 	switch {
+	case c.Kind == steps.Add: // no coordinator sends one under an exclusive lock
+		return nil
 	case c.Kind == steps.Record || c.Kind == steps.Generated:
 		a.s.putRecord(a.b, mvcc.Record{Key: c.Key, ID: recordIDOf(c.Kind), Timestamp: max(a.stamp(c.Date), c.Timestamp), Data: c.Value})
 		return nil
@@ -105,12 +114,17 @@ type locker struct {
 	// grant is that of the locks in taken, which are new.
 	grant int64
 	taken []byte
+	piles locks.Piles
+	// hash and others are those of the key in hand.
+	hash   uint64
+	others holders
+	err    error
 }
 
-// lock takes a step's locks. Only the leader reads for them, so what they find cannot count in State.Handled.
+// lock takes a step's locks. Only the leader reads for exclusive ones, so what they find cannot count in State.Handled.
 func (a *attempt) lock(session locks.Session, reply *seampb.StepReply) error {
 	list := a.w.Step.Locks
-	k := locker{attempt: a, session: session, near: a.s.Locks.Near(list), grant: a.proposed.after(a.s.Closed)}
+	k := locker{attempt: a, session: session, near: a.s.Locks.Near(list), grant: a.proposed.after(a.s.Closed), piles: a.s.Locks.Piles(nil)}
 	ahead := keysAhead{locks: list}
 	all := true // while every lock is new, and taken as it was asked for, taken is the step's own list
 	if reply != nil {
@@ -119,19 +133,26 @@ func (a *attempt) lock(session locks.Session, reply *seampb.StepReply) error {
 	for rest := list; len(rest) > 0; {
 		var l steps.Lock
 		l, rest = steps.FirstLock(rest)
-		asked := l.Extent
+		asked, adds := l.Extent, l.Flags&steps.Adds != 0
+		if l.Flags &^= steps.Joined; reply != nil || adds {
+			ahead.next(a.b)
+		}
 		g, fresh := k.decide(&l)
-		switch all = all && fresh && bytes.Equal(l.End, asked.End); {
+		switch all = all && fresh && !adds && bytes.Equal(l.End, asked.End); {
+		case k.err != nil:
+			return k.err
 		case all:
 			end := len(list) - len(rest)
 			k.taken = list[:end:end]
 		case fresh:
+			if cap(k.taken) == len(k.taken) {
+				k.taken = slices.Grow(k.taken, len(rest))
+			}
 			k.taken = steps.AppendLock(k.taken, l)
 		}
 		if reply == nil {
 			continue
 		}
-		ahead.next(a.b)
 		if err := a.answerLock(l, &g, reply); err != nil {
 			return err
 		}
@@ -156,40 +177,54 @@ func (k *locker) decide(l *steps.Lock) (_ steps.Grant, fresh bool) {
 	}
 	for fence := range steps.Locks(k.w.Step.Fenced) {
 		switch {
-		case !fence.Meets(l.Extent):
-		case fence.Flags == steps.Rival:
+		case !fence.Meets(l.Extent), fence.Flags == steps.Joined && k.others.count == 0:
+		case fence.Flags == steps.Rival, fence.Flags == steps.Joined:
 			return steps.Grant{Status: steps.Busy}, false
 		case l.Flags&steps.Insists == 0:
 			return steps.Grant{Status: steps.Fenced}, false
 		}
 	}
+	if l.Flags&steps.Adds != 0 {
+		return k.allow(l)
+	}
 	return steps.Grant{Timestamp: k.grant, End: l.End}, true
 }
 
 // meet answers a lock by those that the range has. A span stops short of a later one of its own session.
-// The order of the records decides only between refusals, which change nothing.
+// A key that the session holds gives that lock, of whichever kind. The order of the records decides only between refusals, which change nothing.
 func (k *locker) meet(l *steps.Lock) (g steps.Grant, met bool) {
 	asked := l.Extent
+	k.hash, k.others = locks.Hash(asked.Key), holders{floor: steps.NoFloor}
 	for r := range k.near.Each(locks.Held) {
+		if !asked.IsSpan() && !r.MayHave(k.hash) {
+			continue
+		}
 		held, meets := r.First(asked)
-		switch {
+		switch adds := held.Flags&steps.Adds != 0; {
 		case !meets:
+		case !r.Of(k.session) && adds && !asked.IsSpan():
+			k.others.add(held.Escrow)
 		case !r.Of(k.session):
 			return steps.Grant{Status: steps.Busy}, true
 		case bytes.Compare(held.Key, asked.Key) > 0:
 			l.Extent, _ = l.Clip(keys.Span{End: held.Key})
+		case adds && !asked.IsSpan(): // others may have added since its grant
+			g, met = steps.Grant{Status: steps.Unread, Timestamp: r.Number, Adds: true, Escrow: held.Escrow}, true
 		case held.IsSpan() == asked.IsSpan() && asked.Covers(held.Extent):
 			g, met = steps.Grant{Timestamp: r.Number, End: held.End}, true
 		default:
 			return steps.Grant{Status: steps.Busy}, true
 		}
 	}
+	if !met && k.others.count > 0 && l.Flags&steps.Adds == 0 {
+		return steps.Grant{Status: steps.Busy}, true
+	}
 	return g, met
 }
 
 func (a *attempt) answerLock(l steps.Lock, g *steps.Grant, reply *seampb.StepReply) (err error) {
 	switch {
-	case g.Status != steps.Granted || l.IsSpan():
+	case g.Status != steps.Granted || l.IsSpan() || g.Adds:
 	case len(reply.Grants) >= maxGrantBytes:
 		g.Status = steps.Unread
 	default:
@@ -237,9 +272,18 @@ func (a *attempt) dropped(key []byte) (steps.Periods, error) {
 
 // MarkDropped notes that a key may lack the writes of transactions between two times, even those that have their records (R37).
 func (s *State) MarkDropped(b *mvcc.Batch, key []byte, after, until int64) error {
+	return s.mark(b, key, after, until, until)
+}
+
+// MarkDroppedAdds is MarkDropped for an add lock. It doubts only what was added under that (R63).
+func (s *State) MarkDroppedAdds(b *mvcc.Batch, key []byte, grant, until int64) error {
+	return s.mark(b, key, grant, grant, until)
+}
+
+func (s *State) mark(b *mvcc.Batch, key []byte, after, through, until int64) error {
 	a := attempt{b: b, s: s}
 	earlier, err := a.dropped(key)
-	s.PutRequestRecord(b, mvcc.Record{Key: key, ID: droppedLockMark, Timestamp: until + markLead, Data: append(steps.UnknownRecord(), earlier.With(after, until)...)})
+	s.PutRequestRecord(b, mvcc.Record{Key: key, ID: droppedLockMark, Timestamp: until + markLead, Data: append(steps.UnknownRecord(), earlier.With(after, through)...)})
 	return err
 }
 

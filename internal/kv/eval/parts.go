@@ -45,7 +45,9 @@ func (a *attempt) hasApplied(p steps.Part) (applied, proven bool, err error) {
 			return false, true, err
 		}
 	}
-	if last.Timestamp != 0 && !p.IsSpan() {
+	if last.Kind == steps.Add {
+		applied, err = a.s.HasAdd(a.b, p.Key, last.Timestamp, p.Grant)
+	} else if last.Timestamp != 0 && !p.IsSpan() {
 		applied, err = a.shows(last)
 	}
 	return applied && p.Through <= a.s.Closed, last.Timestamp != 0, err

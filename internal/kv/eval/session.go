@@ -43,7 +43,9 @@ func (a *attempt) step(out *seampb.Response) (err error) {
 			a.finishing(session, reply)
 		}
 	case seampb.SessionStep_FORGET:
-		a.s.Locks = a.s.Locks.Without(func(r *locks.Record) bool { return r.Kind() != locks.Held && r.Of(session) })
+		a.s.Locks = a.s.Locks.Without(func(r *locks.Record) bool {
+			return (r.Kind() == locks.Open || r.Kind() == locks.Batch) && r.Of(session)
+		})
 	}
 	if out != nil {
 		out.Timestamp, out.Step = a.s.Closed, reply

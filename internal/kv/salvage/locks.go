@@ -46,7 +46,7 @@ func (d Disk) examine(s *Source, sought []*seampb.SessionStep) (*Sessions, error
 		found.Batches = append(found.Batches, &Batch{Step: step, Committed: committed[batch{string(r.Session), r.Number}]})
 	}
 	for _, step := range sought {
-		if has, err := hasAnyWrite(b, s.Span(), step.Parts); err != nil {
+		if has, err := hasAnyWrite(b, data, s.Span(), step.Parts); err != nil {
 			return nil, err
 		} else if has {
 			found.Proven = append(found.Proven, &seampb.SessionStep{Session: step.Session, Batch: step.Batch})
@@ -56,7 +56,7 @@ func (d Disk) examine(s *Source, sought []*seampb.SessionStep) (*Sessions, error
 }
 
 // hasAnyWrite reports whether a span has a version or a record just as one of some parts would leave it.
-func hasAnyWrite(b *mvcc.Batch, span keys.Span, parts []byte) (has bool, err error) {
+func hasAnyWrite(b *mvcc.Batch, data *eval.State, span keys.Span, parts []byte) (has bool, err error) {
 	for p := range steps.Parts(parts) {
 		for c := range p.Each() {
 			switch {
@@ -65,6 +65,8 @@ func hasAnyWrite(b *mvcc.Batch, span keys.Span, parts []byte) (has bool, err err
 				var v mvcc.Version
 				v, err = b.Get(c.Key, c.Timestamp, mvcc.Tombstones{})
 				has = v.Timestamp == c.Timestamp && v.Nonce == mvcc.NonceOfPlace(c.Place) && bytes.Equal(v.Value, c.Value)
+			case c.Kind == steps.Add:
+				has, err = data.HasAdd(b, c.Key, c.Timestamp, p.Grant)
 			case c.Kind == steps.Record:
 				var record []byte
 				record, has, err = b.Record(c.Key, eval.TransactionRecordID, 0)
@@ -91,9 +93,13 @@ func (p *Part) endLocks(b *mvcc.Batch, data *eval.State) error {
 		}
 	}
 	for dropped := range steps.Parts(p.Dropped) {
+		mark := data.MarkDropped
+		if dropped.Through != 0 {
+			mark = data.MarkDroppedAdds
+		}
 		if dropped.IsSpan() {
 			continue
-		} else if err := data.MarkDropped(b, dropped.Key, dropped.Grant, p.Until); err != nil {
+		} else if err := mark(b, dropped.Key, dropped.Grant, p.Until); err != nil {
 			return err
 		}
 	}

@@ -164,13 +164,13 @@ func (s settlement) apply(session *session, b *Batch, presumed bool) *Doubt {
 			h.applied, unlocks[h.in.Part].Parts = true, steps.AppendPart(unlocks[h.in.Part].Parts, p)
 		}
 		// Nothing has shown a presumed batch's writes, so a lock that is gone was dropped, or its disk is an old copy.
-		missing := presumed && len(locked) == 0 && changes(p, func(c steps.Change) bool { return c.Kind == steps.Put || c.Kind == steps.Record })
+		missing := presumed && len(locked) == 0 && changes(p, func(c steps.Change) bool { return c.Kind == steps.Put || c.Kind == steps.Add || c.Kind == steps.Record })
 		if !missing && (len(p.Changes) == 0 && !session.Legacy || !s.mayLack(p, locked)) {
 			d.Applied = append(d.Applied, p)
 			continue
 		}
 		d.Fate, d.Unseen = Partial, append(d.Unseen, p)
-		s.mark(p, changes(p, isRecord))
+		s.mark(p, changes(p, isRecord), changes(p, func(c steps.Change) bool { return c.Kind == steps.Add }))
 		for c := range p.Each() {
 			lost[c.Timestamp] = true
 		}
@@ -190,10 +190,15 @@ func (s settlement) apply(session *session, b *Batch, presumed bool) *Doubt {
 }
 
 // mark has a repeat told that its outcome is unknown, if it wrote under a lock whose part may be lost, or that was on its request ID.
-func (s settlement) mark(p steps.Part, isID bool) {
+// Among the parts that it lists as dropped, only that of an add lock has a Through.
+func (s settlement) mark(p steps.Part, isID, adds bool) {
+	dropped := steps.Part{Grant: p.Grant}
+	if adds {
+		dropped.Through = p.Grant + 1
+	}
 	for at := range s.parts.Overlapping(p.Span()) {
-		within, _ := p.Clip(at.Span)
-		if at.Value.Dropped = steps.AppendPart(at.Value.Dropped, steps.Part{Extent: within, Grant: p.Grant}); isID {
+		dropped.Extent, _ = p.Clip(at.Span)
+		if at.Value.Dropped = steps.AppendPart(at.Value.Dropped, dropped); isID {
 			at.Value.Unknown = append(at.Value.Unknown, p.Key)
 		}
 	}
@@ -239,7 +244,7 @@ func (s settlement) drop(session *session, home Support) *Doubt {
 		// Unless a disk was restored, it has not committed. The span's doubt stops a retry until the operator has ruled that out.
 		// An old hold may share its key with others that have, and a mark would doubt those for good.
 		if untilCleared := least == Support_UNRECORDED && h.in.Source.Doubtful(); !untilCleared || !session.Legacy {
-			s.mark(bare, h.isID() && !untilCleared)
+			s.mark(bare, h.isID() && !untilCleared, h.Flags&steps.Adds != 0)
 		}
 	}
 	if len(d.Dropped) == 0 {

@@ -37,14 +37,17 @@ type Config struct {
 	AddressOf func(store uint64) string
 	// Version is the cluster's, or 0 if the node does not know it yet.
 	Version func() version.Version
+	// SpreadFrom is the setting txn.spread-from.
+	SpreadFrom func() int64
 }
 
 // Service is safe for concurrent use. One goroutine runs the coordinator. Its callers' goroutines plan
 // the transactions, and others make the answers, so that it does only what must be done in turn.
 type Service struct {
-	cfg   Config
-	epoch time.Time
-	wake  chan struct{}
+	cfg      Config
+	epoch    time.Time
+	wake     chan struct{}
+	spreader spreader
 
 	mu      sync.Mutex
 	inbox   inbox
@@ -70,6 +73,14 @@ type call struct {
 	s       *Service
 	ctx     context.Context
 	respond func(*seampb.Response)
+	// spreads is set if its answer is to ask for that.
+	spreads bool
+}
+
+func (k *call) answer() {
+	resp := k.Response()
+	resp.Spread = k.spreads
+	k.respond(resp)
 }
 
 func (k *call) Gone() bool                    { return k.ctx.Err() != nil }
@@ -107,8 +118,17 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	k.Caller, k.Share, k.Admin, k.Arrived = k, share, req.Admin, time.Since(s.epoch)
 	k.Deadline = k.Arrived + min(time.Duration(req.Txn.Timeout), longestTurn)
 	k.SurveyDeadline = k.Arrived + min(time.Duration(req.Txn.SurveyTimeout), longestTurn)
-	if !s.post(k, nil) {
+	if s.share(k, req.Txn.Spread); !s.post(k, nil) {
 		respond(&seampb.Response{Error: errStopped})
+	}
+}
+
+// share has a call take add locks, if other nodes are likely to be coordinating.
+func (s *Service) share(k *call, spread bool) {
+	shares, asks := s.spreader.take(spread, k.Arrived)
+	if always := s.cfg.SpreadFrom() == 1; (shares || always) && s.cfg.Version() >= version.Four {
+		k.ShareKeys(spread && s.cfg.Outranked())
+		k.spreads = asks || always
 	}
 }
 
@@ -207,6 +227,9 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		s.round.Flush()
 		s.answer()
+		if now := time.Since(s.epoch); s.spreader.isDue(now) {
+			s.spreader.review(now, s.logic.Stats.Transactions, s.logic.Stats.Batches, s.cfg.SpreadFrom(), int64(s.cfg.Client.Coordinators()))
+		}
 		s.mu.Lock()
 		s.stats, s.nonces = s.logic.Stats, s.logic.Nonces(s.nonces[:0])
 		s.mu.Unlock()
@@ -220,9 +243,9 @@ func (s *Service) answer() {
 		go func() {
 			for _, k := range done {
 				if k.Pause() > 0 {
-					time.AfterFunc(k.Pause(), func() { k.respond(k.Response()) })
+					time.AfterFunc(k.Pause(), k.answer)
 				} else {
-					k.respond(k.Response())
+					k.answer()
 				}
 			}
 		}()

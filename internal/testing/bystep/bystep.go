@@ -94,3 +94,16 @@ func Grant(r *seampb.Response) steps.Grant {
 	}
 	return steps.Grant{Status: steps.Moved}
 }
+
+// Add returns a change for an add lock.
+func Add(at, delta int64) steps.Change {
+	return steps.Change{Kind: steps.Add, Timestamp: at, Delta: delta, Writes: 1}
+}
+
+// AddLock asks for one on a key, to take an amount down to a floor.
+func (s Session) AddLock(key string, amount, floor int64) *seampb.Write {
+	w := s.AtHome(seampb.SessionStep_EXCHANGE)
+	lock := steps.Lock{Extent: Extent(key), Flags: steps.Adds | steps.WantsValue, Escrow: steps.Escrow{Allowance: amount, Need: amount, Floor: floor}}
+	w.Key, w.Step.Locks = lock.Key, steps.AppendLock(nil, lock)
+	return w
+}

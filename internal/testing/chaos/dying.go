@@ -83,13 +83,14 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	}
 	const noStore = 1 // so nobody can remind it
 	service := transactions.New(transactions.Config{
-		Client:    (*impl.Client)(c),
-		Now:       c.Now,
-		Home:      func([]byte, bool) (uint64, []byte) { return noStore, []byte(op.Then[0].Key) },
-		Route:     func([]byte) *seampb.Route { return nil },
-		Outranked: func() bool { return false },
-		Addresses: func() []*seampb.Address { return nil },
-		Version:   func() version.Version { return version.Oldest },
+		Client:     (*impl.Client)(c),
+		Now:        c.Now,
+		Home:       func([]byte, bool) (uint64, []byte) { return noStore, []byte(op.Then[0].Key) },
+		Route:      func([]byte) *seampb.Route { return nil },
+		SpreadFrom: func() int64 { return int64(writes % 2) }, // so half of them take add locks
+		Outranked:  func() bool { return false },
+		Addresses:  func() []*seampb.Address { return nil },
+		Version:    func() version.Version { return version.Oldest },
 	})
 	go service.Run(life)
 	caller, err := impl.NewInside(impl.Host{Local: alone{service: service, now: c.Now}}, client.Config{})

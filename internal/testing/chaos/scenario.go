@@ -124,7 +124,9 @@ var Scenarios = []Scenario{
 
 	// Transactions. Every storm has them too.
 	{"bank", System, oneSize(bankScript()), "crowded transactions alone, in a storm with the smallest settings"},
-	{"bank-load", System, oneSize(bankLoadScript()), "seam bench transfers balances its books through a storm"},
+	{"bank-load", System, oneSize(bankLoadScript(false)), "seam bench transfers balances its books through a storm"},
+	{"bank-spread", Manual, oneSize(bankScript(alwaysSpread)), "bank, while every node coordinates"},
+	{"bank-load-spread", Manual, oneSize(bankLoadScript(true)), "bank-load with a fee, while every node coordinates"},
 	{"span-queues", Quick, spanQueuesScript, "transactions queue for spans that are being split and scanned, over prompt links and slow ones"},
 	{"dead-coordinators", Quick, deadCoordinatorsScript, "a coordinator dies after each step of a transfer; how long it holds others up"},
 	{"held-scan", Manual, oneSize(heldScanScript()), "a current scan misses no transaction that was seen to commit, though its caller is dead and its home paused"},

@@ -13,13 +13,16 @@ import (
 	"github.com/seamkv/seam/internal/testing/checker"
 )
 
+const alwaysSpread = "txn.spread-from=1"
+
 var bankFaults = []string{"kill", "kill-majority", "kill-all", "flap", "reboot-all", "pause", "wipe", "restore", "partition", "mute", "tangle", "delay"}
 
 // bankScript gives the whole rate to transactions, from so many callers that most meet a hold.
 // History is collected, and logs are truncated, while those holds are still there.
-func bankScript() Script {
+func bankScript(more ...string) Script {
 	const duration = time.Minute
 	settings := override(StormSettings, []string{"range.max-bytes=8KiB", "range.min-bytes=8KiB", "log.max-entries=8", "history.keep=2s"})
+	settings = override(settings, more)
 	demands := stormDemands(duration)
 	demands.Successes = map[string]int{"go txn-transfer": 1000, "go txn": 100, "go txn-read": 100, "etcd txn-transfer": 20, "etcd txn": 100, "etcd txn-read": 100}
 	return Script{nodes: 4, settings: settings, demands: demands, play: func(r *run) error {
@@ -31,12 +34,16 @@ func bankScript() Script {
 }
 
 // bankLoadScript deals the same faults under the benchmark, which is heavier and checks its own answers.
-func bankLoadScript() Script {
+// If it is spread, every node coordinates, and each transfer pays a fee.
+func bankLoadScript(spread bool) Script {
 	settings := override(StormSettings, []string{"range.max-bytes=256KiB", "history.keep=1m"})
+	if spread {
+		settings = append(settings, alwaysSpread)
+	}
 	return Script{nodes: 4, settings: settings, play: func(r *run) error {
 		cfg := transfers.Default()
 		cfg.Seed, cfg.Accounts, cfg.Rate, cfg.ReadRate = r.cfg.Seed, 2000, float64(r.cfg.Rate), float64(r.cfg.Rate)/10
-		cfg.Duration, cfg.AuditEvery = 90*time.Second, 100*time.Millisecond
+		cfg.Duration, cfg.AuditEvery, cfg.Fee = 90*time.Second, 100*time.Millisecond, spread
 		dealt := make(chan error, 1)
 		deal := sync.OnceFunc(func() {
 			go func() { dealt <- r.dealNamed(bankFaults, time.Minute) }()

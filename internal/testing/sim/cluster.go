@@ -53,6 +53,10 @@ type Config struct {
 	//
 	// See journal/bugs/bug-two-owners-of-a-span.md.
 	Queues bool
+	// Spread has several coordinators run them at once, under add locks.
+	//
+	// See journal/decisions/add-locks.md.
+	Spread bool
 	// Pins has the nodes poll the system keyspace, and the storms create pins and read at them.
 	//
 	// See journal/decisions/pins.md.

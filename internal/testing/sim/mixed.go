@@ -15,7 +15,7 @@ const FirstOldestSeed = 100_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -46,6 +46,8 @@ func mixOf(seed uint64) mix {
 		return mix{feeds: true, floors: true, transactions: seed%2 != 0, cold: seed%5 == 4, clock: seed%7 == 6}
 	case seed/1e9 == FirstQueueSeed/1e9:
 		return mix{transactions: true, queues: true, cold: seed%5 == 4}
+	case seed/1e9 == FirstSpreadSeed/1e9:
+		return spreadMixes[seed%uint64(len(spreadMixes))]
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
@@ -64,6 +66,8 @@ func (m mix) configure(config Config) Config {
 	}
 	if config.Seed >= FirstOldestSeed {
 		config.Build = version.Oldest
+	} else {
+		config.Spread = m.spread
 	}
 	if config.Seed%FirstOldestSeed/1e9 == FirstMixedSeed/1e9 { // whose remainder has picked the mix
 		config.ReconcileShare = time.Duration(config.Seed/uint64(len(mixes))%2) * time.Second

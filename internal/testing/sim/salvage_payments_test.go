@@ -47,6 +47,8 @@ type disaster struct {
 	salvages []*salvaged
 	// cleared is set once no span is in doubt.
 	cleared bool
+	// shares has the callers take add locks.
+	shares bool
 	// work is one request of the load.
 	work func()
 	// untilCutOff, if set, runs until the moment at which the node that falls behind is cut off.
@@ -193,6 +195,7 @@ func (d *disaster) vouched(p *payment) (text string) {
 func (d *disaster) judge(repeated, lossless bool) {
 	d.finish()
 	items := d.items()
+	d.showBits(items)
 	for _, p := range d.payments {
 		var applied []int64
 		at := p.result.GetTimestamp()
@@ -230,8 +233,10 @@ func (d *disaster) spread() {
 // hire replaces the callers.
 func (d *disaster) hire() {
 	d.callers = nil
+	d.txns.mayLose = d.txns.mayLose || d.shares && len(d.salvages) > 0 // an add lock's grant says nothing of doubt, so its range is asked
 	for range 8 {
-		d.callers = append(d.callers, d.NewCoordinator("caller"))
+		co := d.NewCoordinator("caller")
+		co.Shares, d.callers = d.shares, append(d.callers, co)
 	}
 }
 
@@ -280,6 +285,9 @@ func (d *disaster) pay() *payment {
 	}
 	if d.chance(0.5) {
 		p.Date = d.Clock()
+	}
+	if d.shares {
+		d.addBit(p)
 	}
 	d.payments = append(d.payments, p)
 	d.call(p)

@@ -46,6 +46,8 @@ type Coordinator struct {
 	name  string
 	// Home is that of its sessions. If it is nil, that is the first key which its first transaction writes.
 	Home []byte
+	// Shares has its transactions take add locks, and Yields has them sent back for a contended key.
+	Shares, Yields bool
 	// node is the process that it runs in, if any. Its home is then a range that the node leads.
 	node *process
 	// events is how many more steps it sends or hears of before its fate, unless that is nil.
@@ -326,6 +328,7 @@ func (co *Coordinator) submit(t *seampb.Txn, judged *oracle.Txn, limit time.Dura
 		call.finish(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: err.Error()}})
 		return call.Call
 	}
+	call.share()
 	own.Caller, own.Arrived, own.Deadline = call, c.now, call.deadline
 	co.awake(func() {
 		co.logic.Submit(own)
@@ -388,6 +391,9 @@ func (t *txnCall) Done(own *coordinator.Transaction) {
 	} else if t.Response != nil {
 		c.Failf("%v was answered twice", t.oracle)
 	}
+	if len(response.Error.GetContended()) > 0 {
+		c.counts.note(sentBack)
+	}
 	switch result := response.Result; {
 	case t.oracle == nil:
 	case result != nil:
@@ -405,7 +411,7 @@ func (t *txnCall) Done(own *coordinator.Transaction) {
 
 // observeStep learns a batch's fate from its home's answer. One that has committed is kept there until its parts have been passed on.
 func (c *Cluster) observeStep(step *seampb.SessionStep, reply *seampb.StepReply, node string) error {
-	if len(reply.Lost) > 0 && !c.txns.mayLose {
+	if c.countAddLocks(reply); len(reply.Lost) > 0 && !c.txns.mayLose {
 		p, _ := steps.FirstPart(reply.Lost)
 		return fmt.Errorf("the part for %q has committed, and never applied", p.Key)
 	}

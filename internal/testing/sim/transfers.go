@@ -33,6 +33,9 @@ func (w *workload) startTransfers() {
 	t := &transfers{workload: w, steady: w.c.NewCoordinator("steady"), mortality: pick(w.c, 0.02, 0.1, 0.3)}
 	if w.c.config.Queues {
 		t.startQueues()
+	} else if w.c.config.Spread {
+		w.c.history.AddsCommute = true
+		w.repeat(pick[time.Duration](w.c, 5, 15, 60)*time.Millisecond, t.spreadBurst)
 	} else {
 		w.repeat(pick[time.Duration](w.c, 3, 15, 60)*time.Millisecond, t.burst)
 	}

@@ -91,6 +91,9 @@ func (c *Cell) Counter() Counter {
 	return Counter{Total: total}
 }
 
+// Valid reports whether the cell's value was such text.
+func (c Counter) Valid() bool { return !c.invalid }
+
 // Add changes the total, or says why it cannot and leaves it. The floor and the ceiling may be nil.
 func (c *Counter) Add(delta int64, floor, ceiling *int64) seampb.Decline_Reason {
 	total := c.Total + delta

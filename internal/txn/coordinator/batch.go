@@ -36,14 +36,20 @@ func (s *session) runBatch() bool {
 	b := new(batch)
 	s.passes++
 	ahead := fetchAhead(s.active, prefetch.Value, (*Transaction).fetchToRun, (*Transaction).fetchValues)
+	anyShort := false
 	s.active = slices.DeleteFunc(s.active, func(t *Transaction) (gone bool) {
 		ahead()
-		ready := !t.done && s.ready(t) && !t.done
-		if gone = ready && s.isNew(t) && s.isSurveyed(t) && s.hasItsTurn(t) && s.run(b, t) || t.done; gone {
+		ready := !t.done && s.ready(t) && !t.done && s.isNew(t)
+		t.short = ready && t.lacking() != nil
+		anyShort = anyShort || t.short
+		if gone = ready && !t.short && s.isSurveyed(t) && s.hasItsTurn(t) && s.run(b, t) || t.done; gone {
 			t.disown()
 		}
 		return gone
 	})
+	if anyShort {
+		s.active = slices.DeleteFunc(s.active, func(t *Transaction) bool { return t.short && s.runShort(b, t) })
+	}
 	if len(b.run) == 0 {
 		return false
 	}
@@ -111,6 +117,7 @@ func (s *session) isNew(t *Transaction) bool {
 
 // repeat answers from a record, with no Commit. The first call had each of its keys locked from before its timestamp
 // until its part applied. So a later grant than that shows that the part has, unless it was lost.
+// That of an add lock shows nothing, since the first call's may be beside it. Its range is asked, and answers once that has gone.
 func (s *session) repeat(t *Transaction, r *record) {
 	if !r.open() {
 		t.fail(&seampb.Error{Code: seampb.Error_FORGOTTEN, Message: "the request ID's record cannot be read"})
@@ -124,7 +131,7 @@ func (s *session) repeat(t *Transaction, r *record) {
 	for l := range t.slots {
 		dropped := steps.Grant{Modified: l.cell.Modified, Dropped: l.dropped}
 		switch {
-		case !t.plan.Changed(first, l.Key):
+		case l.adds, !t.plan.Changed(first, l.Key):
 		case dropped.MayHaveLost(first.Timestamp, l.memory.RequestMemory):
 			t.fail(errLostLeg)
 			return
@@ -247,6 +254,10 @@ func (t *Transaction) see() {
 			t.run.SeeComputed(i, l.Key, l.cell.Live())
 			continue
 		}
+		if l.adds {
+			t.run.SeeQuiet(i)
+			continue
+		}
 		t.run.See(i, l.Key, &l.cell)
 		t.eachSpanOver(l.Key, func(span int) { t.run.See(span, l.Key, &l.cell) })
 	}
@@ -288,7 +299,10 @@ func (b *batch) use(l *slot, ts int64, shared bool) {
 
 // flush makes a version of the writes at the slot's last timestamp.
 func (l *slot) flush() {
-	if l.unwritten > 0 {
+	if l.unwritten > 0 && l.adds {
+		l.changes = steps.AppendChange(l.changes, steps.Change{Kind: steps.Add, Timestamp: l.last, Delta: l.delta, Writes: l.unwritten})
+		l.unwritten, l.delta = 0, 0
+	} else if l.unwritten > 0 {
 		l.changes = steps.AppendChange(l.changes, steps.Change{Kind: steps.Put, Timestamp: l.last, Value: l.cell.Value, Writes: l.unwritten, Place: l.place})
 		l.unwritten = 0
 	}
@@ -296,6 +310,12 @@ func (l *slot) flush() {
 
 func (t *Transaction) write(b *batch) {
 	for i := range t.uses {
+		if u := &t.uses[i]; u.slot != nil && u.slot.adds {
+			if t.run.OnlyAdds(i) { // or else its branch was not taken
+				u.add()
+			}
+			continue
+		}
 		kind, value := t.run.Change(i, &b.room)
 		if l := t.uses[i].slot; l != nil {
 			if place, wiped := t.run.Place(l.Key, false), t.wipedAt(l); wiped != 0 {
@@ -359,10 +379,13 @@ func (l *slot) write(kind seampb.Step_Kind, value []byte, place uint32) {
 // record keeps the outcome under the request ID, even if it is a decline (R32).
 func (t *Transaction) record(b *batch) {
 	l, call, from := t.uses[t.plan.Name].slot, t.plan.Txn, len(b.room)
-	if !call.Generated { // nobody asks about an ID that a client has made up
+	if receipts := t.hasAddLock(); receipts || !call.Generated { // nobody asks about an ID that a client has made up
 		o := &t.run.Outcome
-		o.Effects = make([]byte, 0, t.plan.EffectBytes())
+		o.Effects = make([]byte, 0, t.plan.EffectBytes()+steps.ReceiptBytes*len(t.uses))
 		for e := range t.plan.Effects(o) {
+			if receipts {
+				e = t.withReceipt(e)
+			}
 			o.Effects = steps.AppendEffect(o.Effects, e)
 		}
 	}

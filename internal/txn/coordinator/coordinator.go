@@ -8,7 +8,7 @@
 // A transaction is answered once its parts have applied. Any node may coordinate at any time, since a key
 // has one lock, and a session that has lost any of its locks commits nothing (R25).
 //
-// The answers rest on session.go, pieces.go, exchange.go, batch.go and proof.go. The rest says who goes when.
+// The answers rest on session.go, pieces.go, exchange.go, batch.go, adds.go and proof.go. The rest says who goes when.
 // It has no clock, threads or connections of its own, so the simulator runs the code that nodes do.
 package coordinator
 
@@ -87,6 +87,8 @@ type Stats struct {
 	Transactions, Batches, StoodBack, LostSessions uint64
 	// WrongGuesses counts the times that one had all its locks but that of a computed key.
 	WrongGuesses uint64
+	// Contended counts those that were sent back, to go to the first coordinator.
+	Contended uint64
 }
 
 // New returns a coordinator.

@@ -29,9 +29,9 @@ type flight struct {
 	to    rangeAsKnown
 	start []byte // of that range
 	sent  time.Duration
-	// round is the one that waits for it, or 0.
-	round  uint64
-	landed bool
+	// round is the one that waits for it, which is sentIn, or else 0.
+	round, sentIn uint64
+	landed        bool
 	// admin is set if it was sent for operators.
 	admin bool
 }
@@ -50,7 +50,7 @@ func (s *session) exchange() {
 	s.beginRound()
 	for _, f := range s.drafts {
 		step := f.step
-		f.step, f.sent, f.admin = nil, s.now, s.admin
+		f.step, f.sent, f.sentIn, f.admin = nil, s.now, s.round, s.admin
 		s.launch(f)
 		s.send(f.slots[0].route(), step, s.heard, func(resp *seampb.Response) { s.exchanged(f, resp) })
 	}
@@ -143,7 +143,7 @@ func (s *session) isDue(l *slot) bool {
 	if l.flight != nil || s != s.session && s.awaitsCommit(l) {
 		return false
 	}
-	if l.grant != 0 && !l.wanted {
+	if l.grant != 0 && (!l.wanted || l.adds && (l.short || !l.serves(l.wants))) { // a copy of the Lock would only return it
 		s.giveUp(l)
 	}
 	l.locking, l.asked = l.wanted && !l.serves(l.wants), l.wants
@@ -177,7 +177,7 @@ func (s *session) draftStep(due []*slot, ahead func()) []*slot {
 		}
 		ahead()
 		if partBytes += len(l.part); l.locking {
-			lockBytes += len(l.Key) + len(l.End) + 4
+			lockBytes += len(l.Key) + len(l.End) + 12
 		}
 	}
 	step := &seampb.SessionStep{Session: s.id, Parts: make([]byte, 0, partBytes), Locks: make([]byte, 0, lockBytes)}
@@ -186,7 +186,7 @@ func (s *session) draftStep(due []*slot, ahead func()) []*slot {
 	for _, l := range f.slots {
 		l.flight, step.Parts = f, append(step.Parts, l.part...)
 		if l.locking = l.locking && (last == nil || last.Before(l.Key)); l.locking { // two that overlap cannot both be had
-			step.Locks, last = steps.AppendLock(step.Locks, steps.Lock{Extent: l.Extent, Flags: l.asked}), l
+			step.Locks, last = steps.AppendLock(step.Locks, l.request()), l
 		}
 	}
 	s.drafts = append(s.drafts, f)
@@ -225,7 +225,7 @@ func (s *session) exchanged(f *flight, resp *seampb.Response) {
 		for !f.slots[next].locking {
 			next++
 		}
-		s.granted(f.slots[next], &g, m)
+		s.granted(f.slots[next], &g, m, f.sentIn)
 		next++
 	}
 }
@@ -278,7 +278,10 @@ func (t *Transaction) confirm() {
 	}
 }
 
-func (s *session) granted(l *slot, g *steps.Grant, m *memory) {
+func (s *session) granted(l *slot, g *steps.Grant, m *memory, askedIn uint64) {
+	if g.Status == steps.Busy && l.refusal != steps.Busy {
+		s.noteBusy(l)
+	}
 	if l.refusal = g.Status; g.Status == steps.Moved && l.part != nil {
 		return
 	} else if g.Status > steps.Unread {
@@ -290,7 +293,12 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory) {
 	}
 	s.clear(l)
 	l.grant, l.memory, l.refusals, l.dropped = g.Timestamp, m, 0, g.Dropped
-	if l.IsSpan() { // it has no data, and so is never asked for again
+	if g.Adds {
+		if l.addLock = (addLock{adds: true, allowed: g.Escrow, askedIn: askedIn}); g.Status == steps.Granted { // or else an earlier Lock took it
+			l.has = l.asked &^ sole
+		}
+		return
+	} else if l.IsSpan() { // it has no data, and so is never asked for again
 		l.has = l.asked
 		s.divide(l, g.End)
 		return
@@ -303,7 +311,7 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory) {
 	case size > smallValue && s.heldBytes+size > mostHeldBytes && !s.oldestNeeds(l):
 		s.putOff(l)
 	default:
-		l.has, l.bytes, l.record, l.generated = l.asked, size, record{encoded: g.Record}, record{encoded: g.Generated}
+		l.has, l.bytes, l.record, l.generated = l.asked|sole, size, record{encoded: g.Record}, record{encoded: g.Generated}
 		l.cell = cell.Cell{Value: g.Value, Modified: g.Modified, Created: g.Created, Version: g.Version}
 		s.heldBytes += size
 	}

@@ -56,7 +56,7 @@ type guess struct {
 func (s *session) forecastOf(l *slot) *forecast {
 	f := &l.forecast
 	if f.draft != s.drafted {
-		if f.draft, f.version, f.last = s.drafted, f.known-1, 0; l.has&steps.WantsItem != 0 {
+		if f.draft, f.version, f.last = s.drafted, f.known-1, 0; l.has&steps.WantsItem != 0 && !l.adds {
 			f.version = l.cell.Version
 		}
 	}

@@ -92,7 +92,11 @@ func (c *Coordinator) Prove(recorded *seampb.RequestStatus, admin bool, respond 
 // answerOnceProved ends a repeat, which needs its locks no longer.
 func (s *session) answerOnceProved(t *Transaction, first *seampb.Outcome, replayed bool) {
 	p := &proof{timestamp: first.Timestamp, admin: t.Admin, deadline: t.Deadline}
-	for e := range t.plan.Effects(first) {
+	effects := t.plan.Effects(first)
+	if first.Effects != nil { // only those have receipts
+		effects = steps.Effects(first.Effects)
+	}
+	for e := range effects {
 		if e.Did != steps.Named && !t.grantSettles(e, first.Timestamp) {
 			p.left = append(p.left, e)
 		}
@@ -109,9 +113,9 @@ func (s *session) answerOnceProved(t *Transaction, first *seampb.Outcome, replay
 
 // grantSettles reports whether a range could say no more of an effect than its grant has.
 func (t *Transaction) grantSettles(e steps.Effect, ts int64) bool {
-	return !e.IsSpan() && slices.ContainsFunc(t.uses, func(u use) bool {
+	return !e.IsSpan() && e.Did != steps.Added && slices.ContainsFunc(t.uses, func(u use) bool {
 		l := u.slot
-		return l != nil && bytes.Equal(l.Key, e.Key) && (e.Did == steps.Wrote && l.cell.Modified == ts || l.memory.lacksHistory(ts))
+		return l != nil && !l.adds && bytes.Equal(l.Key, e.Key) && (e.Did == steps.Wrote && l.cell.Modified == ts || l.memory.lacksHistory(ts))
 	})
 }
 

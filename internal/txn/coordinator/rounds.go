@@ -109,7 +109,7 @@ func (s *session) silent(r rangeAsKnown) bool {
 // putOff has a slot's next step wait, for longer each time.
 func (s *session) putOff(l *slot) {
 	failures := l.refusals
-	if l.refusal == steps.Fenced && failures < promptAsks {
+	if (l.refusal == steps.Fenced || l.refusal == steps.Busy && l.asked&(steps.Queues|steps.Yields) != 0) && failures < promptAsks {
 		failures = 0
 	}
 	l.retryAt = s.now + s.backoff(failures)

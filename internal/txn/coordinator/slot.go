@@ -37,6 +37,7 @@ type slot struct {
 	keptIn uint64
 	// excusedUntil is the deadline of a transaction that has kept it through a survey, however long that takes.
 	excusedUntil time.Duration
+	adding
 
 	forecast forecast
 
@@ -59,6 +60,7 @@ type lock struct {
 	record, generated record
 	dropped           steps.Periods
 	memory            *memory
+	addLock
 
 	// last is the timestamp of the last transaction that used it, or 0. If shared is set, that only added to it, and so may the next.
 	last   int64
@@ -98,7 +100,7 @@ type memory struct {
 }
 
 // reads are the flags that a grant answers.
-const reads = steps.WantsItem | steps.WantsValue | steps.WantsRecord | steps.WantsGenerated | needsRoom
+const reads = steps.WantsItem | steps.WantsValue | steps.WantsRecord | steps.WantsGenerated | needsRoom | sole
 
 const needsRoom = steps.Grows | steps.Clears
 
@@ -150,7 +152,7 @@ func (s *session) giveUp(l *slot) {
 // clear forgets a lock, and keeps its room for changes unless that is large.
 func (s *session) clear(l *slot) {
 	const usual = 512
-	if s.heldBytes -= l.bytes; l.has&steps.WantsItem != 0 {
+	if s.heldBytes -= l.bytes; l.has&steps.WantsItem != 0 && !l.adds {
 		l.forecast.known = l.cell.Version + 1
 	}
 	if l.lock = (lock{changes: l.changes[:0]}); cap(l.changes) > usual {

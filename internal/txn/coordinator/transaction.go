@@ -49,6 +49,10 @@ type state struct {
 	computes bool
 	// stores says what room it needs, and inSpans what it must be told of a key in its spans.
 	stores, inSpans steps.Flags
+	// sharing is steps.Queues or steps.Yields if it takes add locks. short is set between a batch's two tries at it.
+	sharing       steps.Flags
+	yields, short bool
+	misses        uint8
 	waiting
 
 	// owed counts the parts that must apply before it is answered.
@@ -75,6 +79,8 @@ type use struct {
 	// next links the uses that wait for the slot's part.
 	next *use
 	by   *Transaction
+	// adding counts unless it wants sole.
+	adding plan.Adding
 }
 
 // Plan takes the request, which must not change afterwards, or says why it is invalid. It may be called from any goroutine.
@@ -89,7 +95,7 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 	t.uses, t.weight = append(t.fewUses[:0], make([]use, len(p.Legs))...), p.Size+legBytes*len(p.Legs)
 	for i := range p.Legs {
 		l, u := &p.Legs[i], &t.uses[i]
-		if u.by, u.wants = t, t.stores; l.IsSpan() {
+		if u.by, u.wants = t, t.stores|sole; l.IsSpan() {
 			if t.hasSpans, t.spans = true, t.spans.union(cover{extentOf(l)}); l.Writes {
 				t.stores |= steps.Clears
 			}
@@ -157,7 +163,7 @@ func (t *Transaction) fail(e *seampb.Error) bool {
 		return true
 	}
 	if t.done, t.err = true, e; t.doubt {
-		t.err = &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: e.Message, Unfit: e.Unfit}
+		t.err = &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: e.Message, Unfit: e.Unfit, Contended: e.Contended}
 	}
 	t.Caller.Done(t)
 	return true
@@ -188,7 +194,7 @@ func (t *Transaction) slots(yield func(*slot, steps.Flags) bool) {
 		}
 	}
 	for _, p := range t.pieces {
-		wants := t.stores
+		wants := t.stores | sole
 		if !p.IsSpan() {
 			wants |= t.inSpans
 		}

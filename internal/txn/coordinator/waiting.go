@@ -24,7 +24,8 @@ const (
 // waiting is how far an active transaction has got.
 type waiting struct {
 	// since is when it was admitted, or last joined.
-	since time.Duration
+	since      time.Duration
+	admittedIn uint64 // round
 	// joined is set while it wants locks, and narrowed if not all of its own. Otherwise it waits until notBefore, or for its turn.
 	joined, narrowed bool
 	notBefore        time.Duration
@@ -76,6 +77,7 @@ func (s *session) admit() {
 			t.fail(errCrowded)
 		} else if !s.needsSilence(t) {
 			s.active, t.since, t.behind, s.guesses = append(s.active, t), s.now, false, s.guesses || t.computes
+			t.admittedIn = s.round
 			s.room.take(t.Share, lingeringPerPlace, t.weight)
 		}
 	}
@@ -139,8 +141,11 @@ func (s *session) markWanted() {
 		if t.fencedFor > s.stretch(insistAfter) {
 			insists = steps.Insists
 		}
+		if t.sharing != 0 {
+			t.askToAdd()
+		}
 		for l, wants := range t.slots {
-			l.wanted, l.wants = true, l.wants|wants|insists
+			l.wanted, l.wants = true, l.wants|wants|insists|t.sharing
 		}
 	}
 }
@@ -226,6 +231,9 @@ func (s *session) ready(t *Transaction) bool {
 		t.leave()
 	case granted:
 		return !kept
+	case busy != nil && fenced == nil && s.awaitsTurn(t, busy):
+	case busy != nil && t.yields:
+		s.sendBack(t, busy)
 	case busy != nil && s.outranked: // two sessions that both have thousands waiting for the same keys get little done
 		t.fail(errOutranked)
 	case fenced != nil:

@@ -50,6 +50,8 @@ const (
 	Open Kind = 'O'
 	// Batch records have the parts of a batch that has committed, and lie at the home too.
 	Batch Kind = 'B'
+	// Deferred records have adds that have applied and are no versions yet. The number counts them.
+	Deferred Kind = 'D'
 	// Store format 13 had these two kinds, which only package legacy can read.
 	oldHold, oldDecision Kind = 'h', 'd'
 )
@@ -58,7 +60,7 @@ const (
 type Record struct {
 	Session Session
 	Number  int64
-	// List has locks, which are in order and do not overlap, or else parts.
+	// List has locks, which are in order and do not overlap, or else parts or deferred adds.
 	List []byte
 	// Legacy is the hold or the decision of a legacy session.
 	Legacy []byte
@@ -70,6 +72,10 @@ type Record struct {
 	starts []byte
 	// since is as Table.Since, when the record was made.
 	since int64
+	// filter is nil if it has the lock of a span.
+	filter      filter
+	smallFilter [2]uint64
+	adds        []steps.DeferredAdd
 }
 
 // New returns a record that has its own copy of all that it is given.
@@ -95,7 +101,7 @@ func DecodeRecord(data []byte, at time.Duration) (*Record, error) {
 	switch {
 	case len(data) > 0 && r.Opaque():
 	case !r.take(r.encoded), r.Kind() == Held && (len(r.List) == 0 || r.Number <= 0 || steps.CheckLocks(r.List) != nil),
-		r.Kind() != Held && r.Kind() != Open && r.Kind() != Batch:
+		r.Kind() != Held && r.Kind() != Open && r.Kind() != Batch && r.Kind() != Deferred:
 		return nil, ErrMalformed
 	}
 	return r, nil
@@ -116,10 +122,26 @@ func (r *Record) take(encoded []byte) bool {
 	}
 	r.encoded, r.starts = encoded[:len(encoded):len(encoded)], encoded[len(encoded):]
 	r.Number, r.Session, r.Legacy, r.List = int64(binary.LittleEndian.Uint64(encoded[1:])), session, legacy, r.encoded[1+8+n+m:]
-	for rest := r.List; r.Kind() == Held && len(rest) > 0; _, rest = steps.FirstLock(rest) {
-		r.starts = binary.LittleEndian.AppendUint32(r.starts, uint32(len(r.List)-len(rest)))
+	switch r.Kind() {
+	case Held:
+		r.indexLocks()
+	case Deferred:
+		return r.readAdds()
 	}
 	return true
+}
+
+func (r *Record) indexLocks() {
+	r.filter = newFilter(r.smallFilter[:], cap(r.starts)/4) // New has left room for them. A record that was decoded soon goes.
+	for rest := r.List; len(rest) > 0; {
+		r.starts = binary.LittleEndian.AppendUint32(r.starts, uint32(len(r.List)-len(rest)))
+		var l steps.Lock
+		if l, rest = steps.FirstLock(rest); l.IsSpan() {
+			r.filter = nil
+		} else if r.filter != nil {
+			r.filter.add(l.Key)
+		}
+	}
 }
 
 // Encoded must not be changed.
@@ -138,13 +160,20 @@ func (r *Record) Of(s Session) bool { return bytes.Equal(r.Session, s) }
 func (r *Record) Len() int { return len(r.starts) / 4 }
 
 func (r *Record) lock(i int) steps.Lock {
-	l, _ := steps.FirstLock(r.List[binary.LittleEndian.Uint32(r.starts[4*i:]):])
+	l, _ := steps.FirstLock(r.List[r.start(i):])
 	return l
+}
+
+func (r *Record) start(i int) int {
+	if i == r.Len() {
+		return len(r.List)
+	}
+	return int(binary.LittleEndian.Uint32(r.starts[4*i:]))
 }
 
 // from returns the place of the first lock that does not lie before a key.
 func (r *Record) from(key []byte) int {
-	return sort.Search(r.Len(), func(i int) bool { return !r.lock(i).Before(key) })
+	return sort.Search(r.Len(), func(i int) bool { return !steps.FirstExtent(r.List[r.start(i):]).Before(key) })
 }
 
 // On yields the record's locks that meet an extent, in order.
@@ -165,6 +194,14 @@ func (r *Record) First(e steps.Extent) (l steps.Lock, ok bool) {
 		return l, !e.Before(l.Key)
 	}
 	return l, false
+}
+
+// FlagsOf returns those of the record's lock on a key, if it has one.
+func (r *Record) FlagsOf(key []byte) steps.Flags {
+	if l, ok := r.First(steps.Extent{Key: key}); ok {
+		return l.Flags
+	}
+	return 0
 }
 
 // Bare returns a bare part for each of the record's locks.

@@ -76,7 +76,7 @@ func (t *Table) Without(match func(*Record) bool) *Table {
 // each time that it loses some, and is recovered in one piece.
 const recordBytes = 256 << 10
 
-// Grant returns the table with a list of locks, which must meet none that it has.
+// Grant returns the table with a list of locks, which must meet none that it has, unless both are add locks.
 func (t *Table) Grant(s Session, grant int64, list []byte, at time.Duration) *Table {
 	since := grant
 	if t.Locked() {
@@ -151,7 +151,7 @@ func (t *Table) Resolved(closed int64) int64 {
 
 // Release returns the table without the locks that some parts name. It calls apply, unless that is nil, for each of
 // those: a part's lock, or a piece that a split has made of it. Only the session's locks of the part's grant count.
-func (t *Table) Release(s Session, parts []byte, apply func(steps.Part, steps.Extent) error) (*Table, error) {
+func (t *Table) Release(s Session, parts []byte, apply func(steps.Part, steps.Lock) error) (*Table, error) {
 	var few [4]release
 	var marks [4 * 8]uint64
 	own, room := few[:0], marks[:]
@@ -197,10 +197,10 @@ type release struct {
 
 func (r *release) has(i int) bool { return r.gone[i/64]>>(i%64)&1 == 0 }
 
-func (r *release) take(p steps.Part, apply func(steps.Part, steps.Extent) error) error {
+func (r *release) take(p steps.Part, apply func(steps.Part, steps.Lock) error) error {
 	if r.next < r.Len() && !p.IsSpan() {
 		if l := r.lock(r.next); !l.IsSpan() && string(l.Key) == string(p.Key) {
-			return r.takeLock(r.next, &p, l.Extent, apply)
+			return r.takeLock(r.next, &p, l, apply)
 		}
 	}
 	if p.Before(r.first) || r.last.Before(p.Key) {
@@ -211,14 +211,14 @@ func (r *release) take(p steps.Part, apply func(steps.Part, steps.Extent) error)
 			break
 		} else if !p.Covers(l.Extent) {
 			continue
-		} else if err := r.takeLock(i, &p, l.Extent, apply); err != nil {
+		} else if err := r.takeLock(i, &p, l, apply); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *release) takeLock(i int, p *steps.Part, held steps.Extent, apply func(steps.Part, steps.Extent) error) error {
+func (r *release) takeLock(i int, p *steps.Part, held steps.Lock, apply func(steps.Part, steps.Lock) error) error {
 	if !r.has(i) {
 		return nil
 	}
@@ -233,7 +233,7 @@ func (r *release) rest() []byte {
 	list := make([]byte, 0, len(r.List)/r.Len()*(r.Len()-r.count+1))
 	for i := range r.Len() {
 		if r.has(i) {
-			list = steps.AppendLock(list, r.lock(i))
+			list = append(list, r.List[r.start(i):r.start(i+1)]...)
 		}
 	}
 	return list
@@ -251,6 +251,8 @@ func (t *Table) Clip(span keys.Span) *Table {
 				list = steps.AppendLock(list, l)
 			}
 			r = r.with(list)
+		} else if r.Kind() == Deferred {
+			r = r.clipAdds(span)
 		} else if !r.Opaque() && !span.Contains(r.Session.Home()) {
 			r = nil
 		}
@@ -266,9 +268,9 @@ func (t *Table) Join(o *Table) *Table { return t.With(o.Records()...) }
 
 // Bytes is about the memory that the table takes, and no less than Encode adds.
 func (t *Table) Bytes() (size int64) {
-	const each = 192
+	const each, eachAdd = 256, 56
 	for _, r := range t.Records() {
-		size += int64(each + len(r.encoded) + len(r.starts))
+		size += int64(each + len(r.encoded) + len(r.starts) + 8*len(r.filter) + eachAdd*len(r.adds))
 	}
 	return size
 }

@@ -92,7 +92,7 @@ func TestTableAgreesWithAListOfKeys(t *testing.T) {
 					}
 				}
 			}
-			table, _ = table.Release(session(by.home), bytes.Repeat(parts, 2), func(_ steps.Part, held steps.Extent) error {
+			table, _ = table.Release(session(by.home), bytes.Repeat(parts, 2), func(_ steps.Part, held steps.Lock) error {
 				for i := range applied {
 					if held.Meets(steps.Extent{Key: key(i)}) {
 						applied[i]++

@@ -40,7 +40,7 @@ func CheckLocks(list []byte) error {
 	for r := (&reader{list: list}); r.more(); {
 		r.lock(&l)
 		switch {
-		case r.failed || l.Flags > allFlags:
+		case r.failed || l.Flags > allFlags, l.Flags&Adds != 0 && (l.IsSpan() || !l.Escrow.valid()):
 			return errMalformed
 		case !l.Valid():
 			return errExtent
@@ -81,11 +81,12 @@ func (p *Part) checkChanges() error {
 			return errMalformed
 		case c.Timestamp < last || c.Timestamp > p.Through || c.Timestamp != seampb.CommitFrom(c.Timestamp), c.Date < 0 || c.Date > MaxTimestamp:
 			return errTimestamp
-		case c.Kind > Generated,
+		case c.Kind > Add,
 			p.IsSpan() && (!c.Valid() || !p.Covers(c.Extent) || c.Kind != Delete),
-			c.Kind == Put && (len(c.Value) > keys.MaxValueSize || c.Writes < 1 || c.Writes > math.MaxInt32):
+			(c.Kind == Put || c.Kind == Add) && (len(c.Value) > keys.MaxValueSize || c.Writes < 1 || c.Writes > math.MaxInt32),
+			c.Delta < -MostAdded || c.Delta > MostAdded:
 			return errChange
-		case c.Kind > Delete || p.IsSpan():
+		case c.Kind == Record || c.Kind == Generated || p.IsSpan():
 		case c.Timestamp == written:
 			return errTwice
 		default:

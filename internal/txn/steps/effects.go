@@ -6,6 +6,8 @@ import "iter"
 type Effect struct {
 	Extent
 	Did Action
+	// Grant is that of the lock under which it Added.
+	Grant int64
 }
 
 // Action is that of an effect.
@@ -18,11 +20,19 @@ const (
 	Wrote
 	// Deleted means that it left the keys with no value.
 	Deleted
+	// Added means that it added to the key under an add lock. It needs version.Four.
+	Added
 )
+
+// ReceiptBytes is what the Grant of an effect takes.
+const ReceiptBytes = 8
 
 // AppendEffect adds one to a list.
 func AppendEffect(list []byte, e Effect) []byte {
-	return append(appendExtent(list, e.Extent), byte(e.Did))
+	if list = append(appendExtent(list, e.Extent), byte(e.Did)); e.Did == Added {
+		return appendTime(list, e.Grant)
+	}
+	return list
 }
 
 // Effects yields those in a list.
@@ -31,7 +41,10 @@ func Effects(list []byte) iter.Seq[Effect] {
 		var e Effect
 		for r := (&reader{list: list}); r.more(); {
 			r.extent(&e.Extent)
-			if e.Did = Action(r.number()); r.failed || !yield(e) {
+			if e.Did, e.Grant = Action(r.number()), 0; e.Did == Added {
+				e.Grant = r.time()
+			}
+			if r.failed || !yield(e) {
 				return
 			}
 		}

@@ -5,14 +5,16 @@ import (
 	"iter"
 )
 
-// A Lock asks for an extent. No two locks overlap, not even one session's.
+// A Lock asks for an extent. No two locks overlap, not even one session's, except different sessions' add locks.
 type Lock struct {
 	Extent
 	Flags Flags
+	// Escrow is that of an add lock.
+	Escrow
 }
 
 // Flags say what a lock is for. A span's grant has no data: its keys are read at the grant's timestamp.
-type Flags uint8
+type Flags uint16
 
 const (
 	// WantsItem asks for the key's metadata, and WantsValue for its value as well.
@@ -27,6 +29,13 @@ const (
 	Clears
 	// Insists passes fences. It is for a transaction that they have kept out for long.
 	Insists
+	// Adds asks for an add lock on a key. It may get an exclusive one. This flag and those after it need version.Four.
+	Adds
+	// Joined is set by the range, on an add lock that it grants beside another. A fence that has it keeps out only those.
+	Joined
+	// Queues keeps its turn from the first refusal, since add locks leave no gaps. Yields never has a turn.
+	Queues
+	Yields
 	allFlags = 1<<iota - 1
 	// Rival marks a fence that keeps another session's turn. It makes a Lock Busy, even one that insists.
 	Rival = Insists
@@ -34,12 +43,24 @@ const (
 
 // AppendLock adds one to a list.
 func AppendLock(list []byte, l Lock) []byte {
-	return append(appendExtent(list, l.Extent), byte(l.Flags))
+	if list = binary.AppendUvarint(appendExtent(list, l.Extent), uint64(l.Flags)); l.Flags&Adds != 0 {
+		return appendEscrow(list, l.Escrow)
+	}
+	return list
 }
 
 func (r *reader) lock(l *Lock) {
 	r.extent(&l.Extent)
-	l.Flags = Flags(r.number())
+	if l.Flags, l.Escrow = Flags(r.number()), (Escrow{}); l.Flags&Adds != 0 {
+		r.escrow(&l.Escrow)
+	}
+}
+
+// FirstExtent returns that of the lock or the part which begins a list.
+func FirstExtent(list []byte) (e Extent) {
+	r := reader{list: list}
+	r.extent(&e)
+	return e
 }
 
 // FirstLock returns the lock that begins a list which is not empty, and the rest.
@@ -78,6 +99,7 @@ const (
 	// Granted locks are the session's.
 	Granted Status = iota
 	// Unread ones are too, but the reply had no room for what they wanted. Ask again, or give them up.
+	// So is an add lock that the session had already, which can only be given up.
 	Unread
 	// Moved ones do not begin in the range. Ask again elsewhere.
 	Moved
@@ -105,6 +127,10 @@ type Grant struct {
 	Record, Generated []byte
 	// Dropped is usually nil.
 	Dropped Periods
+
+	// Adds is set for an add lock, which has its Escrow and none of the key's data.
+	Adds bool
+	Escrow
 }
 
 // These say which of a grant's fields follow.
@@ -112,6 +138,7 @@ const (
 	hasItem = 1 << iota
 	hasRest
 	statusShift = iota
+	hasEscrow   = 1 << 6
 )
 
 // AppendGrant adds one to a list.
@@ -123,8 +150,14 @@ func AppendGrant(list []byte, g *Grant) []byte {
 	if g.End != nil || g.Record != nil || g.Generated != nil || g.Dropped != nil {
 		header |= hasRest
 	}
+	if g.Adds {
+		header |= hasEscrow
+	}
 	if list = append(list, header); g.Status <= Unread {
 		list = appendTime(list, g.Timestamp)
+	}
+	if g.Adds {
+		list = appendEscrow(list, g.Escrow)
 	}
 	if header&hasItem != 0 {
 		list = appendBytes(binary.AppendUvarint(appendTime(appendTime(list, g.Modified), g.Created), uint64(g.Version)), g.Value)
@@ -140,9 +173,12 @@ func Grants(list []byte) iter.Seq[Grant] {
 	return func(yield func(Grant) bool) {
 		for r := (&reader{list: list}); r.more(); {
 			header := r.number()
-			g := Grant{Status: Status(header >> statusShift)}
+			g := Grant{Status: Status(header &^ hasEscrow >> statusShift), Adds: header&hasEscrow != 0}
 			if g.Status <= Unread {
 				g.Timestamp = r.time()
+			}
+			if g.Adds {
+				r.escrow(&g.Escrow)
 			}
 			if header&hasItem != 0 {
 				g.Modified, g.Created, g.Version, g.Value = r.time(), r.time(), int64(r.number()), r.bytes()

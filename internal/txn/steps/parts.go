@@ -73,6 +73,8 @@ const (
 	// Record stores the record of the request ID that is spelled like the key, and Generated that of a generated one.
 	Record
 	Generated
+	// Add adds to a counter. It is the only change under an add lock, and is under no other.
+	Add
 )
 
 // placed is added to the kind of a change whose Place follows.
@@ -88,8 +90,10 @@ type Change struct {
 	// Value is a Put's value, or a record's data. The Delete of a key that its transaction
 	// has put has the seampb.Changes that leave no version. That needs version.Strict.
 	Value []byte
-	// Writes is by how many a Put raises the key's Version. Adds that share a timestamp make one Put.
+	// Writes is by how many a Put or an Add raises the key's Version. Adds that share a timestamp make one change.
 	Writes int64
+	// Delta is that of an Add.
+	Delta int64
 	// Date is that of a record's request ID, or 0.
 	Date int64
 	// Place is that of its step in an ordered transaction, or 0. It needs version.Strict.
@@ -105,8 +109,11 @@ func AppendChange(list []byte, c Change) []byte {
 		list = binary.AppendUvarint(append(list, byte(c.Kind|placed)), uint64(c.Place))
 	}
 	list = appendBytes(appendExtent(appendTime(list, c.Timestamp), c.Extent), c.Value)
-	if c.Kind == Put {
+	switch c.Kind {
+	case Put:
 		return binary.AppendUvarint(list, uint64(c.Writes))
+	case Add:
+		return binary.AppendVarint(binary.AppendUvarint(list, uint64(c.Writes)), c.Delta)
 	}
 	return binary.AppendUvarint(list, uint64(c.Date))
 }
@@ -115,13 +122,15 @@ func (r *reader) change(c *Change, of *Extent) {
 	if c.Kind, c.Place = Kind(r.number()), 0; c.Kind&placed != 0 {
 		c.Kind, c.Place = c.Kind&^placed, uint32(r.number())
 	}
-	c.Timestamp, c.Writes, c.Date = r.time(), 0, 0
+	c.Timestamp, c.Writes, c.Delta, c.Date = r.time(), 0, 0, 0
 	if r.extent(&c.Extent); !of.IsSpan() {
 		c.Key, c.End = of.Key, nil
 	}
 	c.Value = r.bytes()
 	if n := int64(r.number()); c.Kind == Put {
 		c.Writes = n
+	} else if c.Kind == Add {
+		c.Writes, c.Delta = n, r.signed()
 	} else {
 		c.Date = n
 	}

@@ -90,11 +90,22 @@ func (g *Grant) MayHaveLost(ts int64, m *seampb.RequestMemory) bool {
 // Doubts reports whether a salvage could not vouch for a range's writes at a timestamp.
 func Doubts(m *seampb.RequestMemory, ts int64) bool { return m.Intact < ts && ts <= m.Doubt }
 
-// Periods are those in which a key may lack writes, because a salvage has dropped its lock (R37).
+// Periods are those in which a key may lack writes, because a salvage has dropped its lock (R37). Each begins at that
+// lock's grant. That of an add lock is empty, since others went on adding beside it.
 type Periods []byte
 
 // With adds one.
 func (p Periods) With(after, until int64) Periods { return appendTime(appendTime(p, after), until) }
+
+// Name reports whether the lock with a grant was dropped.
+func (p Periods) Name(grant int64) bool {
+	for r := (&reader{list: p}); r.more(); r.time() {
+		if r.time() == grant {
+			return true
+		}
+	}
+	return false
+}
 
 func (p Periods) has(ts int64) bool {
 	for r := (&reader{list: p}); r.more(); {

@@ -19,11 +19,15 @@ import (
 //   - A write rides in that entry, between its Unlocks and its Locks.
 //   - A current read is answered as of the new grant.
 //   - A span delete claims its keys, as does a scan that has waited for a while. Their Locks are then refused (R33).
+//
+// Add locks may overlap for ever. So a get or a write claims such a key at once. A get only keeps further locks from joining those that it has.
 
 const (
 	// grace is how long a scan waits before it claims its keys. Most locks are gone by then.
 	grace     = 10 * time.Millisecond
 	maxClaims = 32
+	// maxKeyClaims is the same for keys that have add locks.
+	maxKeyClaims = 64
 	// maxListed is the most locks in one response.
 	maxListed = 1024
 	// A listing is made on the worker. After one of more than cheapListing bytes, the next
@@ -72,7 +76,7 @@ func avoidLocks(v *lifecycle.View, c *Call, at, now int64) (int64, bool) {
 	found, free := c.waiting.foundBy(v), v.Locks.Since()
 	if read.Snapshot && read.Shape == seampb.Read_BOUNDS {
 		return at, found != 0 && lock.Number > found
-	} else if read.Shape == seampb.Read_GET {
+	} else if read.Shape == seampb.Read_GET && lock.FlagsOf(read.Key)&steps.Joined == 0 { // the key had no lock just before this one
 		free = lock.Number
 	}
 	return free, found != 0 && free > found && free >= v.GCThreshold
@@ -158,6 +162,33 @@ func (q *Queue) claimed() (list []byte) {
 		}
 	}
 	return list
+}
+
+// keysClaimed appends the keys with add locks that parked gets and writes wait for, unless one of those is overdue.
+func (q *Queue) keysClaimed(list []byte) []byte {
+	from, claims := len(list), 0
+	for _, c := range q.parked {
+		e, keepsOut := steps.Extent{}, steps.Joined
+		switch read := c.Request.Read; {
+		case c.waiting == nil || claims == maxKeyClaims:
+			continue
+		case read == nil && !c.Request.Write.AsksAboutEffect(): // any session might take the gap before it
+			e, keepsOut = eval.ExtentOf(c.Request.Write), steps.Rival
+		case read != nil && read.Mode == seampb.Read_CURRENT && !read.Snapshot:
+			e = extentOf(read)
+		}
+		if e.Key == nil || e.IsSpan() || keepsOut == steps.Joined && steps.AnyMeets(list[from:], e) {
+			continue
+		}
+		if lock := q.machine.Data.Locks.Earliest(e); lock != nil && lock.FlagsOf(e.Key)&steps.Adds != 0 && !q.isOverdue(lock) {
+			list, claims = steps.AppendLock(list, steps.Lock{Extent: e, Flags: keepsOut}), claims+1
+		}
+	}
+	return list
+}
+
+func (q *Queue) isOverdue(lock *locks.Record) bool {
+	return q.host.Now() >= lock.At+q.leading.sweeper.patience()
 }
 
 func (q *Queue) listLocks(c Call, op *seampb.RangeOp) {

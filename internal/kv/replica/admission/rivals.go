@@ -37,19 +37,26 @@ func (all *rivals) expire(now time.Duration) rivals {
 	return *all
 }
 
-// note takes the answer to a step's locks. A session that found one busy is to ask again by until.
-func (all *rivals) note(step *seampb.SessionStep, reply *seampb.StepReply, until time.Duration) {
+// note takes the answer to a step's locks. A session that found one busy is to ask again by soon.
+// One that queues must outlast a round of its own, and of every holder of an add lock.
+func (all *rivals) note(step *seampb.SessionStep, reply *seampb.StepReply, soon time.Duration) {
 	rest := step.Locks
 	for g := range steps.Grants(reply.Grants) {
 		var asked steps.Lock
 		asked, rest = steps.FirstLock(rest)
+		until, queues := soon, asked.Flags&steps.Queues != 0
+		if queues {
+			until += usualPatience
+		} else if asked.Flags&steps.Yields != 0 {
+			continue
+		}
 		switch i := slices.IndexFunc(*all, func(r rival) bool { return r.nonce == step.Session.Nonce && r.Meets(asked.Extent) }); {
 		case i >= 0 && g.Status == steps.Busy: // it keeps its place
 			(*all)[i].until, (*all)[i].waits = until, true
 		case i >= 0:
 			*all = slices.Delete(*all, i, i+1)
 		case g.Status == steps.Busy && len(*all) < maxRivals:
-			*all = append(*all, rival{steps.Extent{Key: slices.Clone(asked.Key), End: slices.Clone(asked.End)}, step.Session.Nonce, until, false})
+			*all = append(*all, rival{steps.Extent{Key: slices.Clone(asked.Key), End: slices.Clone(asked.End)}, step.Session.Nonce, until, queues})
 		}
 	}
 }

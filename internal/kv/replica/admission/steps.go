@@ -66,7 +66,7 @@ type refusals struct {
 func (q *Queue) refusals(fenced bool) refusals {
 	r := refusals{fenced: fenceAll}
 	if !fenced {
-		r.fenced, r.rivals = q.claimed(), q.leading.rivals.expire(q.host.Now())
+		r.fenced, r.rivals = q.keysClaimed(q.claimed()), q.withoutStranded(q.leading.rivals.expire(q.host.Now()))
 	} else if q.leading.scans.anyStarved(q.host.Now()) {
 		r.fenced = barAll
 	}
@@ -77,6 +77,18 @@ func (q *Queue) refusals(fenced bool) refusals {
 		r.flags |= steps.Clears
 	}
 	return r
+}
+
+// withoutStranded leaves out the rivals that wait for an overdue add lock. They would keep the key from all who can add to it, for as long as a home is away.
+func (q *Queue) withoutStranded(all rivals) rivals {
+	stranded := func(r rival) bool {
+		lock := q.machine.Data.Locks.Earliest(r.Extent)
+		return lock != nil && q.isOverdue(lock) && lock.FlagsOf(r.Key)&steps.Adds != 0
+	}
+	if !slices.ContainsFunc(all, stranded) {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), stranded)
 }
 
 // onto returns what a step puts in the log. The request stays as it is, since it may be proposed again.

@@ -16,6 +16,10 @@ import (
 // History is what was asked and answered about a fixed set of keys. Values are
 // decimal numbers, and conditions on timestamps test only for equality.
 type History struct {
+	// AddsCommute is for add locks. Two quiet adds that are under way at once may then take effect in
+	// one order and get their timestamps in the other, if nothing has read or written the key in between (R60).
+	AddsCommute bool
+
 	keys   []string
 	points [][]point // for each key
 	writes [][]*Write

@@ -1,0 +1,60 @@
+package transactions
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// One coordinator makes the largest batches, and so the cheapest, and never waits for another. So transactions spread over the
+// other nodes only once it falls behind. No answer depends on when (journal/decisions/add-locks.md).
+
+const (
+	// The batches must be large in so many windows in a row, since a single stall makes a few large ones.
+	window, fullWindows = 100 * time.Millisecond, 3
+	// Rounds are shorter once the load is spread. At about a third of the load that began it, all nodes' batches together are this many times smaller.
+	smallerWhenCalm = 6
+	// lasts is how long a node goes on asking for it, or expecting it, with no further reason.
+	lasts = time.Second
+)
+
+// A spreader decides for one node. Any that has enough to do keeps the spreading going.
+type spreader struct {
+	// asksUntil and sharesUntil are times of the service's.
+	asksUntil, sharesUntil atomic.Int64
+	// seen is set if a call of this window was spread.
+	seen atomic.Bool
+
+	// The rest belongs to the service's goroutine.
+	began                 time.Duration
+	transactions, batches uint64
+	full                  int
+}
+
+// take notes a call. It reports whether other nodes are likely to be coordinating, and whether they should be.
+func (s *spreader) take(spread bool, now time.Duration) (shares, asks bool) {
+	if spread && !s.seen.Load() {
+		s.seen.Store(true)
+		s.sharesUntil.Store(int64(now + 2*lasts))
+	}
+	return spread || int64(now) < s.sharesUntil.Load(), int64(now) < s.asksUntil.Load()
+}
+
+func (s *spreader) isDue(now time.Duration) bool { return now >= s.began+window }
+
+// review ends a window. It is given the coordinator's counts, and the size from which a batch is too large, or 0.
+func (s *spreader) review(now time.Duration, transactions, batches uint64, from, nodes int64) {
+	idle := now > s.began+lasts
+	if batches == s.batches && !idle {
+		return
+	}
+	size := int64((transactions - s.transactions) / max(batches-s.batches, 1))
+	s.began, s.transactions, s.batches = now, transactions, batches
+	if s.full++; size < from || idle {
+		s.full = 0
+	}
+	goesOn := s.seen.Swap(false) && size > 1 && size*nodes*smallerWhenCalm >= from
+	if from > 0 && nodes > 1 && (s.full >= fullWindows || goesOn) {
+		s.asksUntil.Store(int64(now + lasts))
+		s.sharesUntil.Store(int64(now + 2*lasts))
+	}
+}

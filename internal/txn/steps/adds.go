@@ -1,0 +1,85 @@
+package steps
+
+import "encoding/binary"
+
+// An add lock lets its holder add to a counter of which it learns nothing, so many sessions may have one at once (R60).
+// All that is here needs version.Four.
+
+const (
+	// Roomy bounds the counters that get add locks, and their floors. NoFloor is beneath all that adds can make of those.
+	Roomy   = 1 << 60
+	NoFloor = -2 * Roomy
+	// MostAdded bounds what the adds under one lock come to, and MostHolders the locks on one key. So no sum overflows.
+	MostAdded   = 1 << 52
+	MostHolders = Roomy / MostAdded
+)
+
+// Escrow is what an add lock asks for, or has (R61).
+type Escrow struct {
+	// Allowance is how far the holder may take the counter down. It is negative if the holder must first raise it.
+	Allowance int64
+	// Floor is the highest of the holder's, or NoFloor.
+	Floor int64
+	// Need is the part of the Allowance that is asked for even if little is left. A lock that is held has none.
+	Need int64
+}
+
+func (e Escrow) valid() bool {
+	return -4*Roomy <= e.Allowance && e.Allowance <= MostAdded && 0 <= e.Need && e.Need <= MostAdded && NoFloor <= e.Floor && e.Floor <= Roomy
+}
+
+func appendEscrow(list []byte, e Escrow) []byte {
+	list = binary.AppendUvarint(binary.AppendVarint(list, e.Allowance), uint64(e.Need))
+	if e.Floor == NoFloor {
+		return append(list, 0)
+	}
+	return binary.AppendVarint(append(list, 1), e.Floor)
+}
+
+func (r *reader) signed() int64 {
+	n := r.number()
+	return int64(n>>1) ^ -int64(n&1)
+}
+
+func (r *reader) escrow(e *Escrow) {
+	if e.Allowance, e.Need, e.Floor = r.signed(), int64(r.number()), NoFloor; r.number() != 0 {
+		e.Floor = r.signed()
+	}
+}
+
+// A DeferredAdd has applied, and is no version yet (R62). It is what one lock's holder added at one timestamp.
+type DeferredAdd struct {
+	Key []byte
+	// Grant is that of its lock, and so its receipt.
+	Timestamp, Grant int64
+	Delta, Writes    int64
+}
+
+// AppendDeferred appends a whole list, in which a key's adds are together.
+func AppendDeferred(list []byte, adds []DeferredAdd) []byte {
+	for i := range adds {
+		a, key := &adds[i], adds[i].Key
+		if i > 0 && string(key) == string(adds[i-1].Key) {
+			key = nil
+		}
+		list = binary.AppendUvarint(appendTime(appendBytes(list, key), a.Timestamp), uint64(a.Timestamp-a.Grant))
+		list = binary.AppendUvarint(binary.AppendVarint(list, a.Delta), uint64(a.Writes))
+	}
+	return list
+}
+
+// ReadDeferred appends the adds in such a list, and reports whether it is well formed.
+func ReadDeferred(adds []DeferredAdd, list []byte) (_ []DeferredAdd, ok bool) {
+	var a DeferredAdd
+	for r := (&reader{list: list}); r.more(); adds = append(adds, a) {
+		if key := r.bytes(); len(key) > 0 {
+			a.Key = key
+		}
+		a.Timestamp = r.time()
+		a.Grant, a.Delta, a.Writes = a.Timestamp-int64(r.number()), r.signed(), int64(r.number())
+		if r.failed || a.Key == nil {
+			return nil, false
+		}
+	}
+	return adds, true
+}
