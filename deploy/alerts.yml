@@ -219,12 +219,19 @@ groups:
           summary: A pin has kept all history for {{ $value | humanizeDuration }}.
           action: Run "seam pin list", and drop what is not needed. "seam status" shows how much space the history takes.
 
+      - alert: SeamCursorBehind
+        expr: max by (job) (seam_cursor_ttl_used_ratio) > 0.25
+        labels: {severity: warning}
+        annotations:
+          summary: A cursor is behind by {{ $value | humanizePercentage }} of its ttl, and its span's history is piling up.
+          action: Run "seam cursor list". Start its reader before the cursor expires, or drop it if that is gone for good.
+
       - alert: SeamFeedBehind
         expr: max by (job) (seam_feed_lag_seconds) > 30
         labels: {severity: warning}
         annotations:
           summary: A feed of changes is {{ $value | humanizeDuration }} behind.
-          action: Run "seam status" to see whose it is. It fails once its history is gone, so raise history.keep if its reader needs time.
+          action: Run "seam status" to see whose it is. It fails once its history is gone, so give its reader a cursor if that needs time.
 
       - alert: SeamBackupFailing
         expr: max by (job) (seam_backups_failing) > 0

@@ -57,6 +57,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [request-ids](decisions/request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
 | [system-keyspace](decisions/system-keyspace.md) | Where does a cluster keep its settings and audit trail, when users may have any key? |
 | [pins](decisions/pins.md) | How is history kept for a reader, without a request ever waiting for that? |
+| [cursors](decisions/cursors.md) | How is one span's history kept for a reader that is away? |
 | [halting](decisions/halting.md) | What does a replica do with an entry that it cannot apply? |
 | [looking-after-itself](decisions/looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 

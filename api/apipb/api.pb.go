@@ -76,7 +76,7 @@ func (x Comparison_Relation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Comparison_Relation.Descriptor instead.
 func (Comparison_Relation) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type RequestStatusResponse_State int32
@@ -135,7 +135,7 @@ func (x RequestStatusResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RequestStatusResponse_State.Descriptor instead.
 func (RequestStatusResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Error_Reason int32
@@ -245,7 +245,7 @@ func (x Error_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Reason.Descriptor instead.
 func (Error_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // One version of a key.
@@ -743,7 +743,9 @@ type WatchRequest struct {
 	// Also gives the item that each change replaced.
 	ReturnPrevious bool `protobuf:"varint,7,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
 	// Resumes from the position of an earlier response, in place of after. Any other cluster answers OTHER_CLUSTER.
-	Position      *string `protobuf:"bytes,8,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	Position *string `protobuf:"bytes,8,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	// Watches this cursor's span, in place of any other. With neither after nor position, the feed begins at the cursor, which it never advances.
+	Cursor        *string `protobuf:"bytes,9,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +832,13 @@ func (x *WatchRequest) GetReturnPrevious() bool {
 func (x *WatchRequest) GetPosition() string {
 	if x != nil && x.Position != nil {
 		return *x.Position
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetCursor() string {
+	if x != nil && x.Cursor != nil {
+		return *x.Cursor
 	}
 	return ""
 }
@@ -970,6 +979,402 @@ func (x *Change) GetArchived() bool {
 	return false
 }
 
+// Keeps the history of a span from its timestamp on.
+type Cursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// An empty side is open.
+	Start      *string `protobuf:"bytes,2,opt,name=start,proto3,oneof" json:"start,omitempty"`
+	StartBytes []byte  `protobuf:"bytes,3,opt,name=start_bytes,json=startBytes,proto3,oneof" json:"start_bytes,omitempty"`
+	End        *string `protobuf:"bytes,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	EndBytes   []byte  `protobuf:"bytes,5,opt,name=end_bytes,json=endBytes,proto3,oneof" json:"end_bytes,omitempty"`
+	Timestamp  int64   `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The timestamp and its cluster.
+	Position string `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`
+	// When it ends, unless it is advanced.
+	Expires int64 `protobuf:"varint,8,opt,name=expires,proto3" json:"expires,omitempty"`
+	// The name in its creator's certificate. Only that and an admin's may change it.
+	By            string `protobuf:"bytes,9,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_api_apipb_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Cursor) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Cursor) GetStart() string {
+	if x != nil && x.Start != nil {
+		return *x.Start
+	}
+	return ""
+}
+
+func (x *Cursor) GetStartBytes() []byte {
+	if x != nil {
+		return x.StartBytes
+	}
+	return nil
+}
+
+func (x *Cursor) GetEnd() string {
+	if x != nil && x.End != nil {
+		return *x.End
+	}
+	return ""
+}
+
+func (x *Cursor) GetEndBytes() []byte {
+	if x != nil {
+		return x.EndBytes
+	}
+	return nil
+}
+
+func (x *Cursor) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Cursor) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *Cursor) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *Cursor) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+type CreateCursorRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Required. An empty side is open.
+	Span *Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// How far behind it may fall: 48 hours if 0, and a week at most.
+	TtlSeconds    int64 `protobuf:"varint,3,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateCursorRequest) Reset() {
+	*x = CreateCursorRequest{}
+	mi := &file_api_apipb_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateCursorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateCursorRequest) ProtoMessage() {}
+
+func (x *CreateCursorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateCursorRequest.ProtoReflect.Descriptor instead.
+func (*CreateCursorRequest) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CreateCursorRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateCursorRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *CreateCursorRequest) GetTtlSeconds() int64 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
+// It needs either a position or a timestamp.
+type AdvanceCursorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Position      string                 `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Timestamp     int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceCursorRequest) Reset() {
+	*x = AdvanceCursorRequest{}
+	mi := &file_api_apipb_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceCursorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceCursorRequest) ProtoMessage() {}
+
+func (x *AdvanceCursorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceCursorRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceCursorRequest) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AdvanceCursorRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AdvanceCursorRequest) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *AdvanceCursorRequest) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type ListCursorsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCursorsRequest) Reset() {
+	*x = ListCursorsRequest{}
+	mi := &file_api_apipb_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCursorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCursorsRequest) ProtoMessage() {}
+
+func (x *ListCursorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCursorsRequest.ProtoReflect.Descriptor instead.
+func (*ListCursorsRequest) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{12}
+}
+
+type ListCursorsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursors       []*Cursor              `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCursorsResponse) Reset() {
+	*x = ListCursorsResponse{}
+	mi := &file_api_apipb_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCursorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCursorsResponse) ProtoMessage() {}
+
+func (x *ListCursorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCursorsResponse.ProtoReflect.Descriptor instead.
+func (*ListCursorsResponse) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListCursorsResponse) GetCursors() []*Cursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+type DropCursorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropCursorRequest) Reset() {
+	*x = DropCursorRequest{}
+	mi := &file_api_apipb_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropCursorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropCursorRequest) ProtoMessage() {}
+
+func (x *DropCursorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropCursorRequest.ProtoReflect.Descriptor instead.
+func (*DropCursorRequest) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DropCursorRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DropCursorResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropCursorResponse) Reset() {
+	*x = DropCursorResponse{}
+	mi := &file_api_apipb_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropCursorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropCursorResponse) ProtoMessage() {}
+
+func (x *DropCursorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropCursorResponse.ProtoReflect.Descriptor instead.
+func (*DropCursorResponse) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{15}
+}
+
 // Compares one property of a key, on the left, with an operand. Exactly one operand is set.
 // An absent key fails every comparison of its value, and its other properties are 0.
 type Comparison struct {
@@ -990,7 +1395,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_api_apipb_api_proto_msgTypes[9]
+	mi := &file_api_apipb_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1407,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[9]
+	mi := &file_api_apipb_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1420,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{9}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Comparison) GetRelation() Comparison_Relation {
@@ -1147,7 +1552,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[10]
+	mi := &file_api_apipb_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1564,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[10]
+	mi := &file_api_apipb_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1577,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{10}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -1247,7 +1652,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[11]
+	mi := &file_api_apipb_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1664,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[11]
+	mi := &file_api_apipb_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1677,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{11}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -1330,7 +1735,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[12]
+	mi := &file_api_apipb_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1747,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[12]
+	mi := &file_api_apipb_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1760,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{12}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteResponse) GetTimestamp() int64 {
@@ -1398,7 +1803,7 @@ type AddRequest struct {
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[13]
+	mi := &file_api_apipb_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1815,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[13]
+	mi := &file_api_apipb_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1828,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{13}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddRequest) GetKey() string {
@@ -1485,7 +1890,7 @@ type AddResponse struct {
 
 func (x *AddResponse) Reset() {
 	*x = AddResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[14]
+	mi := &file_api_apipb_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1902,7 @@ func (x *AddResponse) String() string {
 func (*AddResponse) ProtoMessage() {}
 
 func (x *AddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[14]
+	mi := &file_api_apipb_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1915,7 @@ func (x *AddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
 func (*AddResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{14}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddResponse) GetTimestamp() int64 {
@@ -1548,7 +1953,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[15]
+	mi := &file_api_apipb_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1965,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[15]
+	mi := &file_api_apipb_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1978,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{15}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransferRequest) GetFrom() string {
@@ -1641,7 +2046,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[16]
+	mi := &file_api_apipb_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +2058,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[16]
+	mi := &file_api_apipb_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +2071,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{16}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferResponse) GetTimestamp() int64 {
@@ -1697,7 +2102,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_api_apipb_api_proto_msgTypes[17]
+	mi := &file_api_apipb_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +2114,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[17]
+	mi := &file_api_apipb_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +2127,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{17}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Transaction) GetConditions() []*Condition {
@@ -1782,7 +2187,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_apipb_api_proto_msgTypes[18]
+	mi := &file_api_apipb_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +2199,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[18]
+	mi := &file_api_apipb_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2212,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{18}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Condition) GetKey() string {
@@ -1856,7 +2261,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_api_apipb_api_proto_msgTypes[19]
+	mi := &file_api_apipb_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2273,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[19]
+	mi := &file_api_apipb_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2286,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{19}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Period) GetBefore() int64 {
@@ -1912,7 +2317,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_api_apipb_api_proto_msgTypes[20]
+	mi := &file_api_apipb_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2329,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[20]
+	mi := &file_api_apipb_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2342,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{20}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Span) GetStart() string {
@@ -1993,7 +2398,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_apipb_api_proto_msgTypes[21]
+	mi := &file_api_apipb_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2410,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[21]
+	mi := &file_api_apipb_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2423,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -2139,7 +2544,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_apipb_api_proto_msgTypes[22]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2556,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[22]
+	mi := &file_api_apipb_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2569,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{22}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetItem() *Item {
@@ -2211,7 +2616,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[23]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2628,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[23]
+	mi := &file_api_apipb_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2641,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{23}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommitResponse) GetTimestamp() int64 {
@@ -2276,7 +2681,7 @@ type BatchCommitRequest struct {
 
 func (x *BatchCommitRequest) Reset() {
 	*x = BatchCommitRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[24]
+	mi := &file_api_apipb_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2693,7 @@ func (x *BatchCommitRequest) String() string {
 func (*BatchCommitRequest) ProtoMessage() {}
 
 func (x *BatchCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[24]
+	mi := &file_api_apipb_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2706,7 @@ func (x *BatchCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitRequest.ProtoReflect.Descriptor instead.
 func (*BatchCommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{24}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BatchCommitRequest) GetTransactions() []*Transaction {
@@ -2321,7 +2726,7 @@ type BatchCommitResponse struct {
 
 func (x *BatchCommitResponse) Reset() {
 	*x = BatchCommitResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[25]
+	mi := &file_api_apipb_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2738,7 @@ func (x *BatchCommitResponse) String() string {
 func (*BatchCommitResponse) ProtoMessage() {}
 
 func (x *BatchCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[25]
+	mi := &file_api_apipb_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2751,7 @@ func (x *BatchCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitResponse.ProtoReflect.Descriptor instead.
 func (*BatchCommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{25}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BatchCommitResponse) GetOutcomes() []*BatchCommitResponse_Outcome {
@@ -2372,7 +2777,7 @@ type RequestStatusRequest struct {
 
 func (x *RequestStatusRequest) Reset() {
 	*x = RequestStatusRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[26]
+	mi := &file_api_apipb_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2789,7 @@ func (x *RequestStatusRequest) String() string {
 func (*RequestStatusRequest) ProtoMessage() {}
 
 func (x *RequestStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[26]
+	mi := &file_api_apipb_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2802,7 @@ func (x *RequestStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatusRequest.ProtoReflect.Descriptor instead.
 func (*RequestStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{26}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RequestStatusRequest) GetRequestId() string {
@@ -2446,7 +2851,7 @@ type RequestStatusResponse struct {
 
 func (x *RequestStatusResponse) Reset() {
 	*x = RequestStatusResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2863,7 @@ func (x *RequestStatusResponse) String() string {
 func (*RequestStatusResponse) ProtoMessage() {}
 
 func (x *RequestStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[27]
+	mi := &file_api_apipb_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2876,7 @@ func (x *RequestStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestStatusResponse.ProtoReflect.Descriptor instead.
 func (*RequestStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{27}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RequestStatusResponse) GetState() RequestStatusResponse_State {
@@ -2496,7 +2901,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2913,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[28]
+	mi := &file_api_apipb_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2926,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{28}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{35}
 }
 
 type NowResponse struct {
@@ -2534,7 +2939,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2951,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[29]
+	mi := &file_api_apipb_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2964,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{29}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NowResponse) GetTimestamp() int64 {
@@ -2589,7 +2994,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_apipb_api_proto_msgTypes[30]
+	mi := &file_api_apipb_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +3006,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[30]
+	mi := &file_api_apipb_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +3019,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{30}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Error) GetReason() Error_Reason {
@@ -2669,7 +3074,7 @@ type Operation_Get struct {
 
 func (x *Operation_Get) Reset() {
 	*x = Operation_Get{}
-	mi := &file_api_apipb_api_proto_msgTypes[31]
+	mi := &file_api_apipb_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +3086,7 @@ func (x *Operation_Get) String() string {
 func (*Operation_Get) ProtoMessage() {}
 
 func (x *Operation_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[31]
+	mi := &file_api_apipb_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +3099,7 @@ func (x *Operation_Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Get.ProtoReflect.Descriptor instead.
 func (*Operation_Get) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Operation_Get) GetKey() string {
@@ -2728,7 +3133,7 @@ type Operation_Put struct {
 
 func (x *Operation_Put) Reset() {
 	*x = Operation_Put{}
-	mi := &file_api_apipb_api_proto_msgTypes[32]
+	mi := &file_api_apipb_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +3145,7 @@ func (x *Operation_Put) String() string {
 func (*Operation_Put) ProtoMessage() {}
 
 func (x *Operation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[32]
+	mi := &file_api_apipb_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +3158,7 @@ func (x *Operation_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Put.ProtoReflect.Descriptor instead.
 func (*Operation_Put) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 1}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *Operation_Put) GetKey() string {
@@ -2814,7 +3219,7 @@ type Operation_Field struct {
 
 func (x *Operation_Field) Reset() {
 	*x = Operation_Field{}
-	mi := &file_api_apipb_api_proto_msgTypes[33]
+	mi := &file_api_apipb_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3231,7 @@ func (x *Operation_Field) String() string {
 func (*Operation_Field) ProtoMessage() {}
 
 func (x *Operation_Field) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[33]
+	mi := &file_api_apipb_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3244,7 @@ func (x *Operation_Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Field.ProtoReflect.Descriptor instead.
 func (*Operation_Field) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 2}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28, 2}
 }
 
 func (x *Operation_Field) GetKind() isOperation_Field_Kind {
@@ -2926,7 +3331,7 @@ type Operation_Delete struct {
 
 func (x *Operation_Delete) Reset() {
 	*x = Operation_Delete{}
-	mi := &file_api_apipb_api_proto_msgTypes[34]
+	mi := &file_api_apipb_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3343,7 @@ func (x *Operation_Delete) String() string {
 func (*Operation_Delete) ProtoMessage() {}
 
 func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[34]
+	mi := &file_api_apipb_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3356,7 @@ func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Delete.ProtoReflect.Descriptor instead.
 func (*Operation_Delete) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 3}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28, 3}
 }
 
 func (x *Operation_Delete) GetKey() string {
@@ -2988,7 +3393,7 @@ type Operation_Add struct {
 
 func (x *Operation_Add) Reset() {
 	*x = Operation_Add{}
-	mi := &file_api_apipb_api_proto_msgTypes[35]
+	mi := &file_api_apipb_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3405,7 @@ func (x *Operation_Add) String() string {
 func (*Operation_Add) ProtoMessage() {}
 
 func (x *Operation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[35]
+	mi := &file_api_apipb_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3418,7 @@ func (x *Operation_Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Add.ProtoReflect.Descriptor instead.
 func (*Operation_Add) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{21, 4}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28, 4}
 }
 
 func (x *Operation_Add) GetKey() string {
@@ -3076,7 +3481,7 @@ type BatchCommitResponse_Outcome struct {
 
 func (x *BatchCommitResponse_Outcome) Reset() {
 	*x = BatchCommitResponse_Outcome{}
-	mi := &file_api_apipb_api_proto_msgTypes[36]
+	mi := &file_api_apipb_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3493,7 @@ func (x *BatchCommitResponse_Outcome) String() string {
 func (*BatchCommitResponse_Outcome) ProtoMessage() {}
 
 func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[36]
+	mi := &file_api_apipb_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3506,7 @@ func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCommitResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*BatchCommitResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_api_apipb_api_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *BatchCommitResponse_Outcome) GetCommitted() *CommitResponse {
@@ -3173,7 +3578,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12'\n" +
 	"\x05items\x18\x02 \x03(\v2\x11.seam.api.v1.ItemR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x88\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xb0\x02\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x1f\n" +
 	"\vstart_bytes\x18\x02 \x01(\fR\n" +
@@ -3183,9 +3588,11 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12\x19\n" +
 	"\x05after\x18\x06 \x01(\x03H\x00R\x05after\x88\x01\x01\x12'\n" +
 	"\x0freturn_previous\x18\a \x01(\bR\x0ereturnPrevious\x12\x1f\n" +
-	"\bposition\x18\b \x01(\tH\x01R\bposition\x88\x01\x01B\b\n" +
+	"\bposition\x18\b \x01(\tH\x01R\bposition\x88\x01\x01\x12\x1b\n" +
+	"\x06cursor\x18\t \x01(\tH\x02R\x06cursor\x88\x01\x01B\b\n" +
 	"\x06_afterB\v\n" +
-	"\t_position\"z\n" +
+	"\t_positionB\t\n" +
+	"\a_cursor\"z\n" +
 	"\rWatchResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.seam.api.v1.ChangeR\achanges\x12\x1e\n" +
 	"\n" +
@@ -3196,7 +3603,38 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemR\x04item\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12-\n" +
 	"\bprevious\x18\x03 \x01(\v2\x11.seam.api.v1.ItemR\bprevious\x12\x1a\n" +
-	"\barchived\x18\x04 \x01(\bR\barchived\"\xbd\x02\n" +
+	"\barchived\x18\x04 \x01(\bR\barchived\"\xaa\x02\n" +
+	"\x06Cursor\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\x05start\x18\x02 \x01(\tH\x00R\x05start\x88\x01\x01\x12$\n" +
+	"\vstart_bytes\x18\x03 \x01(\fH\x01R\n" +
+	"startBytes\x88\x01\x01\x12\x15\n" +
+	"\x03end\x18\x04 \x01(\tH\x02R\x03end\x88\x01\x01\x12 \n" +
+	"\tend_bytes\x18\x05 \x01(\fH\x03R\bendBytes\x88\x01\x01\x12\x1c\n" +
+	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x12\x1a\n" +
+	"\bposition\x18\a \x01(\tR\bposition\x12\x18\n" +
+	"\aexpires\x18\b \x01(\x03R\aexpires\x12\x0e\n" +
+	"\x02by\x18\t \x01(\tR\x02byB\b\n" +
+	"\x06_startB\x0e\n" +
+	"\f_start_bytesB\x06\n" +
+	"\x04_endB\f\n" +
+	"\n" +
+	"_end_bytes\"q\n" +
+	"\x13CreateCursorRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x04span\x18\x02 \x01(\v2\x11.seam.api.v1.SpanR\x04span\x12\x1f\n" +
+	"\vttl_seconds\x18\x03 \x01(\x03R\n" +
+	"ttlSeconds\"d\n" +
+	"\x14AdvanceCursorRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\x14\n" +
+	"\x12ListCursorsRequest\"D\n" +
+	"\x13ListCursorsResponse\x12-\n" +
+	"\acursors\x18\x01 \x03(\v2\x13.seam.api.v1.CursorR\acursors\"'\n" +
+	"\x11DropCursorRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12DropCursorResponse\"\xbd\x02\n" +
 	"\n" +
 	"Comparison\x12<\n" +
 	"\brelation\x18\x01 \x01(\x0e2 .seam.api.v1.Comparison.RelationR\brelation\x12\x16\n" +
@@ -3440,7 +3878,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06_totalB\f\n" +
 	"\n" +
 	"_timestampB\v\n" +
-	"\t_replayed2\xa7\x06\n" +
+	"\t_replayed2\xd8\b\n" +
 	"\x04Seam\x121\n" +
 	"\x03Get\x12\x17.seam.api.v1.GetRequest\x1a\x11.seam.api.v1.Item\x12G\n" +
 	"\bBatchGet\x12\x1c.seam.api.v1.BatchGetRequest\x1a\x1d.seam.api.v1.BatchGetResponse\x12;\n" +
@@ -3453,7 +3891,12 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\vBatchCommit\x12\x1f.seam.api.v1.BatchCommitRequest\x1a .seam.api.v1.BatchCommitResponse\x12V\n" +
 	"\rRequestStatus\x12!.seam.api.v1.RequestStatusRequest\x1a\".seam.api.v1.RequestStatusResponse\x128\n" +
 	"\x03Now\x12\x17.seam.api.v1.NowRequest\x1a\x18.seam.api.v1.NowResponse\x12@\n" +
-	"\x05Watch\x12\x19.seam.api.v1.WatchRequest\x1a\x1a.seam.api.v1.WatchResponse0\x01B\"Z github.com/seamkv/seam/api/apipbb\x06proto3"
+	"\x05Watch\x12\x19.seam.api.v1.WatchRequest\x1a\x1a.seam.api.v1.WatchResponse0\x01\x12E\n" +
+	"\fCreateCursor\x12 .seam.api.v1.CreateCursorRequest\x1a\x13.seam.api.v1.Cursor\x12G\n" +
+	"\rAdvanceCursor\x12!.seam.api.v1.AdvanceCursorRequest\x1a\x13.seam.api.v1.Cursor\x12P\n" +
+	"\vListCursors\x12\x1f.seam.api.v1.ListCursorsRequest\x1a .seam.api.v1.ListCursorsResponse\x12M\n" +
+	"\n" +
+	"DropCursor\x12\x1e.seam.api.v1.DropCursorRequest\x1a\x1f.seam.api.v1.DropCursorResponseB\"Z github.com/seamkv/seam/api/apipbb\x06proto3"
 
 var (
 	file_api_apipb_api_proto_rawDescOnce sync.Once
@@ -3468,7 +3911,7 @@ func file_api_apipb_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_apipb_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_apipb_api_proto_goTypes = []any{
 	(Comparison_Relation)(0),            // 0: seam.api.v1.Comparison.Relation
 	(RequestStatusResponse_State)(0),    // 1: seam.api.v1.RequestStatusResponse.State
@@ -3482,97 +3925,114 @@ var file_api_apipb_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),                // 9: seam.api.v1.WatchRequest
 	(*WatchResponse)(nil),               // 10: seam.api.v1.WatchResponse
 	(*Change)(nil),                      // 11: seam.api.v1.Change
-	(*Comparison)(nil),                  // 12: seam.api.v1.Comparison
-	(*PutRequest)(nil),                  // 13: seam.api.v1.PutRequest
-	(*DeleteRequest)(nil),               // 14: seam.api.v1.DeleteRequest
-	(*WriteResponse)(nil),               // 15: seam.api.v1.WriteResponse
-	(*AddRequest)(nil),                  // 16: seam.api.v1.AddRequest
-	(*AddResponse)(nil),                 // 17: seam.api.v1.AddResponse
-	(*TransferRequest)(nil),             // 18: seam.api.v1.TransferRequest
-	(*TransferResponse)(nil),            // 19: seam.api.v1.TransferResponse
-	(*Transaction)(nil),                 // 20: seam.api.v1.Transaction
-	(*Condition)(nil),                   // 21: seam.api.v1.Condition
-	(*Period)(nil),                      // 22: seam.api.v1.Period
-	(*Span)(nil),                        // 23: seam.api.v1.Span
-	(*Operation)(nil),                   // 24: seam.api.v1.Operation
-	(*Result)(nil),                      // 25: seam.api.v1.Result
-	(*CommitResponse)(nil),              // 26: seam.api.v1.CommitResponse
-	(*BatchCommitRequest)(nil),          // 27: seam.api.v1.BatchCommitRequest
-	(*BatchCommitResponse)(nil),         // 28: seam.api.v1.BatchCommitResponse
-	(*RequestStatusRequest)(nil),        // 29: seam.api.v1.RequestStatusRequest
-	(*RequestStatusResponse)(nil),       // 30: seam.api.v1.RequestStatusResponse
-	(*NowRequest)(nil),                  // 31: seam.api.v1.NowRequest
-	(*NowResponse)(nil),                 // 32: seam.api.v1.NowResponse
-	(*Error)(nil),                       // 33: seam.api.v1.Error
-	(*Operation_Get)(nil),               // 34: seam.api.v1.Operation.Get
-	(*Operation_Put)(nil),               // 35: seam.api.v1.Operation.Put
-	(*Operation_Field)(nil),             // 36: seam.api.v1.Operation.Field
-	(*Operation_Delete)(nil),            // 37: seam.api.v1.Operation.Delete
-	(*Operation_Add)(nil),               // 38: seam.api.v1.Operation.Add
-	(*BatchCommitResponse_Outcome)(nil), // 39: seam.api.v1.BatchCommitResponse.Outcome
+	(*Cursor)(nil),                      // 12: seam.api.v1.Cursor
+	(*CreateCursorRequest)(nil),         // 13: seam.api.v1.CreateCursorRequest
+	(*AdvanceCursorRequest)(nil),        // 14: seam.api.v1.AdvanceCursorRequest
+	(*ListCursorsRequest)(nil),          // 15: seam.api.v1.ListCursorsRequest
+	(*ListCursorsResponse)(nil),         // 16: seam.api.v1.ListCursorsResponse
+	(*DropCursorRequest)(nil),           // 17: seam.api.v1.DropCursorRequest
+	(*DropCursorResponse)(nil),          // 18: seam.api.v1.DropCursorResponse
+	(*Comparison)(nil),                  // 19: seam.api.v1.Comparison
+	(*PutRequest)(nil),                  // 20: seam.api.v1.PutRequest
+	(*DeleteRequest)(nil),               // 21: seam.api.v1.DeleteRequest
+	(*WriteResponse)(nil),               // 22: seam.api.v1.WriteResponse
+	(*AddRequest)(nil),                  // 23: seam.api.v1.AddRequest
+	(*AddResponse)(nil),                 // 24: seam.api.v1.AddResponse
+	(*TransferRequest)(nil),             // 25: seam.api.v1.TransferRequest
+	(*TransferResponse)(nil),            // 26: seam.api.v1.TransferResponse
+	(*Transaction)(nil),                 // 27: seam.api.v1.Transaction
+	(*Condition)(nil),                   // 28: seam.api.v1.Condition
+	(*Period)(nil),                      // 29: seam.api.v1.Period
+	(*Span)(nil),                        // 30: seam.api.v1.Span
+	(*Operation)(nil),                   // 31: seam.api.v1.Operation
+	(*Result)(nil),                      // 32: seam.api.v1.Result
+	(*CommitResponse)(nil),              // 33: seam.api.v1.CommitResponse
+	(*BatchCommitRequest)(nil),          // 34: seam.api.v1.BatchCommitRequest
+	(*BatchCommitResponse)(nil),         // 35: seam.api.v1.BatchCommitResponse
+	(*RequestStatusRequest)(nil),        // 36: seam.api.v1.RequestStatusRequest
+	(*RequestStatusResponse)(nil),       // 37: seam.api.v1.RequestStatusResponse
+	(*NowRequest)(nil),                  // 38: seam.api.v1.NowRequest
+	(*NowResponse)(nil),                 // 39: seam.api.v1.NowResponse
+	(*Error)(nil),                       // 40: seam.api.v1.Error
+	(*Operation_Get)(nil),               // 41: seam.api.v1.Operation.Get
+	(*Operation_Put)(nil),               // 42: seam.api.v1.Operation.Put
+	(*Operation_Field)(nil),             // 43: seam.api.v1.Operation.Field
+	(*Operation_Delete)(nil),            // 44: seam.api.v1.Operation.Delete
+	(*Operation_Add)(nil),               // 45: seam.api.v1.Operation.Add
+	(*BatchCommitResponse_Outcome)(nil), // 46: seam.api.v1.BatchCommitResponse.Outcome
 }
 var file_api_apipb_api_proto_depIdxs = []int32{
-	25, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
+	32, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
 	3,  // 1: seam.api.v1.ScanResponse.items:type_name -> seam.api.v1.Item
 	11, // 2: seam.api.v1.WatchResponse.changes:type_name -> seam.api.v1.Change
 	3,  // 3: seam.api.v1.Change.item:type_name -> seam.api.v1.Item
 	3,  // 4: seam.api.v1.Change.previous:type_name -> seam.api.v1.Item
-	0,  // 5: seam.api.v1.Comparison.relation:type_name -> seam.api.v1.Comparison.Relation
-	12, // 6: seam.api.v1.PutRequest.conditions:type_name -> seam.api.v1.Comparison
-	12, // 7: seam.api.v1.DeleteRequest.conditions:type_name -> seam.api.v1.Comparison
-	3,  // 8: seam.api.v1.WriteResponse.previous:type_name -> seam.api.v1.Item
-	21, // 9: seam.api.v1.Transaction.conditions:type_name -> seam.api.v1.Condition
-	24, // 10: seam.api.v1.Transaction.operations:type_name -> seam.api.v1.Operation
-	24, // 11: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
-	23, // 12: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
-	12, // 13: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
-	22, // 14: seam.api.v1.Condition.commit_time:type_name -> seam.api.v1.Period
-	34, // 15: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
-	35, // 16: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
-	37, // 17: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
-	38, // 18: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
-	23, // 19: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
-	23, // 20: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
-	3,  // 21: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
-	3,  // 22: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
-	25, // 23: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
-	20, // 24: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
-	39, // 25: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
-	1,  // 26: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
-	2,  // 27: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
-	36, // 28: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
-	36, // 29: seam.api.v1.Operation.Put.key_fields:type_name -> seam.api.v1.Operation.Field
-	26, // 30: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
-	33, // 31: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
-	4,  // 32: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
-	5,  // 33: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
-	7,  // 34: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
-	13, // 35: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
-	14, // 36: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
-	16, // 37: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
-	18, // 38: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
-	20, // 39: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
-	27, // 40: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
-	29, // 41: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
-	31, // 42: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
-	9,  // 43: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
-	3,  // 44: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
-	6,  // 45: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
-	8,  // 46: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
-	15, // 47: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
-	15, // 48: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
-	17, // 49: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
-	19, // 50: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
-	26, // 51: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
-	28, // 52: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
-	30, // 53: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
-	32, // 54: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
-	10, // 55: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
-	44, // [44:56] is the sub-list for method output_type
-	32, // [32:44] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	30, // 5: seam.api.v1.CreateCursorRequest.span:type_name -> seam.api.v1.Span
+	12, // 6: seam.api.v1.ListCursorsResponse.cursors:type_name -> seam.api.v1.Cursor
+	0,  // 7: seam.api.v1.Comparison.relation:type_name -> seam.api.v1.Comparison.Relation
+	19, // 8: seam.api.v1.PutRequest.conditions:type_name -> seam.api.v1.Comparison
+	19, // 9: seam.api.v1.DeleteRequest.conditions:type_name -> seam.api.v1.Comparison
+	3,  // 10: seam.api.v1.WriteResponse.previous:type_name -> seam.api.v1.Item
+	28, // 11: seam.api.v1.Transaction.conditions:type_name -> seam.api.v1.Condition
+	31, // 12: seam.api.v1.Transaction.operations:type_name -> seam.api.v1.Operation
+	31, // 13: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
+	30, // 14: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
+	19, // 15: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
+	29, // 16: seam.api.v1.Condition.commit_time:type_name -> seam.api.v1.Period
+	41, // 17: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
+	42, // 18: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
+	44, // 19: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
+	45, // 20: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
+	30, // 21: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
+	30, // 22: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
+	3,  // 23: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
+	3,  // 24: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
+	32, // 25: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
+	27, // 26: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
+	46, // 27: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
+	1,  // 28: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
+	2,  // 29: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
+	43, // 30: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
+	43, // 31: seam.api.v1.Operation.Put.key_fields:type_name -> seam.api.v1.Operation.Field
+	33, // 32: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
+	40, // 33: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
+	4,  // 34: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
+	5,  // 35: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
+	7,  // 36: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
+	20, // 37: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
+	21, // 38: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
+	23, // 39: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
+	25, // 40: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
+	27, // 41: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
+	34, // 42: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
+	36, // 43: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
+	38, // 44: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
+	9,  // 45: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
+	13, // 46: seam.api.v1.Seam.CreateCursor:input_type -> seam.api.v1.CreateCursorRequest
+	14, // 47: seam.api.v1.Seam.AdvanceCursor:input_type -> seam.api.v1.AdvanceCursorRequest
+	15, // 48: seam.api.v1.Seam.ListCursors:input_type -> seam.api.v1.ListCursorsRequest
+	17, // 49: seam.api.v1.Seam.DropCursor:input_type -> seam.api.v1.DropCursorRequest
+	3,  // 50: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
+	6,  // 51: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
+	8,  // 52: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
+	22, // 53: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
+	22, // 54: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
+	24, // 55: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
+	26, // 56: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
+	33, // 57: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
+	35, // 58: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
+	37, // 59: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
+	39, // 60: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
+	10, // 61: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
+	12, // 62: seam.api.v1.Seam.CreateCursor:output_type -> seam.api.v1.Cursor
+	12, // 63: seam.api.v1.Seam.AdvanceCursor:output_type -> seam.api.v1.Cursor
+	16, // 64: seam.api.v1.Seam.ListCursors:output_type -> seam.api.v1.ListCursorsResponse
+	18, // 65: seam.api.v1.Seam.DropCursor:output_type -> seam.api.v1.DropCursorResponse
+	50, // [50:66] is the sub-list for method output_type
+	34, // [34:50] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_apipb_api_proto_init() }
@@ -3585,7 +4045,8 @@ func file_api_apipb_api_proto_init() {
 	file_api_apipb_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[9].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[16].OneofWrappers = []any{
 		(*Comparison_Value)(nil),
 		(*Comparison_ValueBytes)(nil),
 		(*Comparison_Version)(nil),
@@ -3593,14 +4054,14 @@ func file_api_apipb_api_proto_init() {
 		(*Comparison_Modified)(nil),
 		(*Comparison_Exists)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[21].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[28].OneofWrappers = []any{
 		(*Operation_Get_)(nil),
 		(*Operation_Put_)(nil),
 		(*Operation_Delete_)(nil),
@@ -3608,24 +4069,24 @@ func file_api_apipb_api_proto_init() {
 		(*Operation_Scan)(nil),
 		(*Operation_DeleteSpan)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[33].OneofWrappers = []any{
+	file_api_apipb_api_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[40].OneofWrappers = []any{
 		(*Operation_Field_Text)(nil),
 		(*Operation_Field_CommitTime)(nil),
 		(*Operation_Field_BalanceOf)(nil),
 		(*Operation_Field_SequenceOf)(nil),
 	}
-	file_api_apipb_api_proto_msgTypes[35].OneofWrappers = []any{}
-	file_api_apipb_api_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[42].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_apipb_api_proto_rawDesc), len(file_api_apipb_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

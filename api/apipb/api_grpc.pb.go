@@ -37,6 +37,10 @@ const (
 	Seam_RequestStatus_FullMethodName = "/seam.api.v1.Seam/RequestStatus"
 	Seam_Now_FullMethodName           = "/seam.api.v1.Seam/Now"
 	Seam_Watch_FullMethodName         = "/seam.api.v1.Seam/Watch"
+	Seam_CreateCursor_FullMethodName  = "/seam.api.v1.Seam/CreateCursor"
+	Seam_AdvanceCursor_FullMethodName = "/seam.api.v1.Seam/AdvanceCursor"
+	Seam_ListCursors_FullMethodName   = "/seam.api.v1.Seam/ListCursors"
+	Seam_DropCursor_FullMethodName    = "/seam.api.v1.Seam/DropCursor"
 )
 
 // SeamClient is the client API for Seam service.
@@ -67,6 +71,14 @@ type SeamClient interface {
 	Now(ctx context.Context, in *NowRequest, opts ...grpc.CallOption) (*NowResponse, error)
 	// Streams every change to a span, once and in order. If the stream breaks, give any node the last position.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
+	// Keeps a span's history from now on, for a reader of its feed. If the caller has that cursor already, it stays where it is.
+	CreateCursor(ctx context.Context, in *CreateCursorRequest, opts ...grpc.CallOption) (*Cursor, error)
+	// Gives up a cursor's history before a position. Call it once the changes through there are saved, and at most every few seconds.
+	AdvanceCursor(ctx context.Context, in *AdvanceCursorRequest, opts ...grpc.CallOption) (*Cursor, error)
+	// Lists the cursors whose keys the caller may read, the furthest behind first.
+	ListCursors(ctx context.Context, in *ListCursorsRequest, opts ...grpc.CallOption) (*ListCursorsResponse, error)
+	// Ends a cursor. An absent one is NOT_FOUND.
+	DropCursor(ctx context.Context, in *DropCursorRequest, opts ...grpc.CallOption) (*DropCursorResponse, error)
 }
 
 type seamClient struct {
@@ -206,6 +218,46 @@ func (c *seamClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Seam_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 
+func (c *seamClient) CreateCursor(ctx context.Context, in *CreateCursorRequest, opts ...grpc.CallOption) (*Cursor, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Cursor)
+	err := c.cc.Invoke(ctx, Seam_CreateCursor_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *seamClient) AdvanceCursor(ctx context.Context, in *AdvanceCursorRequest, opts ...grpc.CallOption) (*Cursor, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Cursor)
+	err := c.cc.Invoke(ctx, Seam_AdvanceCursor_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *seamClient) ListCursors(ctx context.Context, in *ListCursorsRequest, opts ...grpc.CallOption) (*ListCursorsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListCursorsResponse)
+	err := c.cc.Invoke(ctx, Seam_ListCursors_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *seamClient) DropCursor(ctx context.Context, in *DropCursorRequest, opts ...grpc.CallOption) (*DropCursorResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropCursorResponse)
+	err := c.cc.Invoke(ctx, Seam_DropCursor_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SeamServer is the server API for Seam service.
 // All implementations must embed UnimplementedSeamServer
 // for forward compatibility.
@@ -234,6 +286,14 @@ type SeamServer interface {
 	Now(context.Context, *NowRequest) (*NowResponse, error)
 	// Streams every change to a span, once and in order. If the stream breaks, give any node the last position.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
+	// Keeps a span's history from now on, for a reader of its feed. If the caller has that cursor already, it stays where it is.
+	CreateCursor(context.Context, *CreateCursorRequest) (*Cursor, error)
+	// Gives up a cursor's history before a position. Call it once the changes through there are saved, and at most every few seconds.
+	AdvanceCursor(context.Context, *AdvanceCursorRequest) (*Cursor, error)
+	// Lists the cursors whose keys the caller may read, the furthest behind first.
+	ListCursors(context.Context, *ListCursorsRequest) (*ListCursorsResponse, error)
+	// Ends a cursor. An absent one is NOT_FOUND.
+	DropCursor(context.Context, *DropCursorRequest) (*DropCursorResponse, error)
 	mustEmbedUnimplementedSeamServer()
 }
 
@@ -279,6 +339,18 @@ func (UnimplementedSeamServer) Now(context.Context, *NowRequest) (*NowResponse, 
 }
 func (UnimplementedSeamServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedSeamServer) CreateCursor(context.Context, *CreateCursorRequest) (*Cursor, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateCursor not implemented")
+}
+func (UnimplementedSeamServer) AdvanceCursor(context.Context, *AdvanceCursorRequest) (*Cursor, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdvanceCursor not implemented")
+}
+func (UnimplementedSeamServer) ListCursors(context.Context, *ListCursorsRequest) (*ListCursorsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCursors not implemented")
+}
+func (UnimplementedSeamServer) DropCursor(context.Context, *DropCursorRequest) (*DropCursorResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropCursor not implemented")
 }
 func (UnimplementedSeamServer) mustEmbedUnimplementedSeamServer() {}
 func (UnimplementedSeamServer) testEmbeddedByValue()              {}
@@ -510,6 +582,78 @@ func _Seam_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Seam_WatchServer = grpc.ServerStreamingServer[WatchResponse]
 
+func _Seam_CreateCursor_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateCursorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SeamServer).CreateCursor(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Seam_CreateCursor_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SeamServer).CreateCursor(ctx, req.(*CreateCursorRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Seam_AdvanceCursor_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdvanceCursorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SeamServer).AdvanceCursor(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Seam_AdvanceCursor_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SeamServer).AdvanceCursor(ctx, req.(*AdvanceCursorRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Seam_ListCursors_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListCursorsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SeamServer).ListCursors(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Seam_ListCursors_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SeamServer).ListCursors(ctx, req.(*ListCursorsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Seam_DropCursor_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropCursorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SeamServer).DropCursor(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Seam_DropCursor_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SeamServer).DropCursor(ctx, req.(*DropCursorRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Seam_ServiceDesc is the grpc.ServiceDesc for Seam service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -560,6 +704,22 @@ var Seam_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Now",
 			Handler:    _Seam_Now_Handler,
+		},
+		{
+			MethodName: "CreateCursor",
+			Handler:    _Seam_CreateCursor_Handler,
+		},
+		{
+			MethodName: "AdvanceCursor",
+			Handler:    _Seam_AdvanceCursor_Handler,
+		},
+		{
+			MethodName: "ListCursors",
+			Handler:    _Seam_ListCursors_Handler,
+		},
+		{
+			MethodName: "DropCursor",
+			Handler:    _Seam_DropCursor_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

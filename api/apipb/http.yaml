@@ -14,3 +14,8 @@ http:
     - {selector: seam.api.v1.Seam.Transfer, post: /v1/transfer, body: "*"}
     - {selector: seam.api.v1.Seam.Commit, post: /v1/commit, body: "*"}
     - {selector: seam.api.v1.Seam.BatchCommit, post: /v1/batch-commit, body: "*"}
+    - {selector: seam.api.v1.Seam.Watch, get: /v1/watch}
+    - {selector: seam.api.v1.Seam.ListCursors, get: /v1/cursors}
+    - {selector: seam.api.v1.Seam.CreateCursor, post: /v1/create-cursor, body: "*"}
+    - {selector: seam.api.v1.Seam.AdvanceCursor, post: /v1/advance-cursor, body: "*"}
+    - {selector: seam.api.v1.Seam.DropCursor, post: /v1/drop-cursor, body: "*"}

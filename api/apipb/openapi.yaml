@@ -13,3 +13,13 @@ openapiOptions:
             schema:
               jsonSchema:
                 ref: .seam.api.v1.Error
+  method:
+    - method: seam.api.v1.Seam.Watch
+      option:
+        produces: [application/x-ndjson]
+        responses:
+          "200":
+            description: A stream of lines, each of which is one of these.
+            schema:
+              jsonSchema:
+                ref: .seam.api.v1.WatchResponse

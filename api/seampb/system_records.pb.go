@@ -354,7 +354,9 @@ type Pins struct {
 	// Oldest first.
 	Pins []*Pin `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
 	// No history after this is collected.
-	Horizon       int64 `protobuf:"fixed64,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon int64 `protobuf:"fixed64,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Oldest first. They need cluster version 4.
+	Cursors       []*Cursor `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +405,109 @@ func (x *Pins) GetHorizon() int64 {
 	return 0
 }
 
+func (x *Pins) GetCursors() []*Cursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+// Cursor keeps the history of a span from its timestamp on, until that is ttl nanoseconds old.
+type Cursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty means the end of the keyspace.
+	End       []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Timestamp int64  `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Ttl       int64  `protobuf:"varint,5,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Its first timestamp.
+	Created int64 `protobuf:"fixed64,6,opt,name=created,proto3" json:"created,omitempty"`
+	// The name in its creator's certificate.
+	By            string `protobuf:"bytes,7,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Cursor) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Cursor) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Cursor) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Cursor) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Cursor) GetTtl() int64 {
+	if x != nil {
+		return x.Ttl
+	}
+	return 0
+}
+
+func (x *Cursor) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Cursor) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 // Pin keeps the history of every key from its timestamp on.
 type Pin struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -418,7 +523,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[7]
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +535,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[7]
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +548,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pin) GetName() string {
@@ -493,7 +598,7 @@ type BackupJobs struct {
 
 func (x *BackupJobs) Reset() {
 	*x = BackupJobs{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +610,7 @@ func (x *BackupJobs) String() string {
 func (*BackupJobs) ProtoMessage() {}
 
 func (x *BackupJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +623,7 @@ func (x *BackupJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobs.ProtoReflect.Descriptor instead.
 func (*BackupJobs) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupJobs) GetJobs() []*BackupJob {
@@ -577,7 +682,7 @@ type BackupJob struct {
 
 func (x *BackupJob) Reset() {
 	*x = BackupJob{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +694,7 @@ func (x *BackupJob) String() string {
 func (*BackupJob) ProtoMessage() {}
 
 func (x *BackupJob) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +707,7 @@ func (x *BackupJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJob.ProtoReflect.Descriptor instead.
 func (*BackupJob) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupJob) GetTo() string {
@@ -773,7 +878,7 @@ type BackupRound struct {
 
 func (x *BackupRound) Reset() {
 	*x = BackupRound{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +890,7 @@ func (x *BackupRound) String() string {
 func (*BackupRound) ProtoMessage() {}
 
 func (x *BackupRound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +903,7 @@ func (x *BackupRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRound.ProtoReflect.Descriptor instead.
 func (*BackupRound) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupRound) GetTimestamp() int64 {
@@ -847,7 +952,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +964,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +977,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -928,7 +1033,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1045,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1058,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Actor) GetName() string {
@@ -982,7 +1087,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1099,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1112,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -1040,13 +1145,14 @@ type SystemStatus struct {
 	Stale         bool         `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	Backups       []*BackupJob `protobuf:"bytes,300,rep,name=backups,proto3" json:"backups,omitempty"`
 	Policies      []*Policy    `protobuf:"bytes,280,rep,name=policies,proto3" json:"policies,omitempty"`
+	Cursors       []*Cursor    `protobuf:"bytes,700,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1164,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1177,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -1109,6 +1215,13 @@ func (x *SystemStatus) GetPolicies() []*Policy {
 	return nil
 }
 
+func (x *SystemStatus) GetCursors() []*Cursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
 type SystemUpdate_Put struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1124,7 +1237,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1249,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1304,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1316,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,10 +1378,19 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1f\n" +
 	"\vleader_zone\x18\x04 \x01(\tR\n" +
-	"leaderZone\"B\n" +
+	"leaderZone\"m\n" +
 	"\x04Pins\x12 \n" +
 	"\x04pins\x18\x01 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x18\n" +
-	"\ahorizon\x18\x02 \x01(\x10R\ahorizon\"{\n" +
+	"\ahorizon\x18\x02 \x01(\x10R\ahorizon\x12)\n" +
+	"\acursors\x18\x03 \x03(\v2\x0f.seam.v1.CursorR\acursors\"\x9e\x01\n" +
+	"\x06Cursor\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1c\n" +
+	"\ttimestamp\x18\x04 \x01(\x10R\ttimestamp\x12\x10\n" +
+	"\x03ttl\x18\x05 \x01(\x03R\x03ttl\x12\x18\n" +
+	"\acreated\x18\x06 \x01(\x10R\acreated\x12\x0e\n" +
+	"\x02by\x18\a \x01(\tR\x02by\"{\n" +
 	"\x03Pin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
@@ -1329,13 +1451,14 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"SpanDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xbf\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xeb\x01\n" +
 	"\fSystemStatus\x12\x1a\n" +
 	"\bsettings\x18\x01 \x03(\tR\bsettings\x12 \n" +
 	"\x04pins\x18\x02 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12-\n" +
 	"\abackups\x18\xac\x02 \x03(\v2\x12.seam.v1.BackupJobR\abackups\x12,\n" +
-	"\bpolicies\x18\x98\x02 \x03(\v2\x0f.seam.v1.PolicyR\bpoliciesB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\bpolicies\x18\x98\x02 \x03(\v2\x0f.seam.v1.PolicyR\bpolicies\x12*\n" +
+	"\acursors\x18\xbc\x05 \x03(\v2\x0f.seam.v1.CursorR\acursorsB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_system_records_proto_rawDescOnce sync.Once
@@ -1349,7 +1472,7 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 	return file_api_seampb_system_records_proto_rawDescData
 }
 
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_seampb_system_records_proto_goTypes = []any{
 	(*SystemRecord)(nil),      // 0: seam.v1.SystemRecord
 	(*SystemOp)(nil),          // 1: seam.v1.SystemOp
@@ -1358,34 +1481,37 @@ var file_api_seampb_system_records_proto_goTypes = []any{
 	(*Policies)(nil),          // 4: seam.v1.Policies
 	(*Policy)(nil),            // 5: seam.v1.Policy
 	(*Pins)(nil),              // 6: seam.v1.Pins
-	(*Pin)(nil),               // 7: seam.v1.Pin
-	(*BackupJobs)(nil),        // 8: seam.v1.BackupJobs
-	(*BackupJob)(nil),         // 9: seam.v1.BackupJob
-	(*BackupRound)(nil),       // 10: seam.v1.BackupRound
-	(*AuditEntry)(nil),        // 11: seam.v1.AuditEntry
-	(*Actor)(nil),             // 12: seam.v1.Actor
-	(*SpanDelete)(nil),        // 13: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 14: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 15: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 16: seam.v1.SystemUpdate.Trim
+	(*Cursor)(nil),            // 7: seam.v1.Cursor
+	(*Pin)(nil),               // 8: seam.v1.Pin
+	(*BackupJobs)(nil),        // 9: seam.v1.BackupJobs
+	(*BackupJob)(nil),         // 10: seam.v1.BackupJob
+	(*BackupRound)(nil),       // 11: seam.v1.BackupRound
+	(*AuditEntry)(nil),        // 12: seam.v1.AuditEntry
+	(*Actor)(nil),             // 13: seam.v1.Actor
+	(*SpanDelete)(nil),        // 14: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 15: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 16: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 17: seam.v1.SystemUpdate.Trim
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
 	2,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	15, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	16, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	16, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	17, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
 	5,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
-	7,  // 4: seam.v1.Pins.pins:type_name -> seam.v1.Pin
-	9,  // 5: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
-	10, // 6: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
-	10, // 7: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
-	7,  // 8: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	9,  // 9: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
-	5,  // 10: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 4: seam.v1.Pins.pins:type_name -> seam.v1.Pin
+	7,  // 5: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
+	10, // 6: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
+	11, // 7: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
+	11, // 8: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
+	8,  // 9: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	10, // 10: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	5,  // 11: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	7,  // 12: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -1393,14 +1519,14 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

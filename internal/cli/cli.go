@@ -101,7 +101,7 @@ func newRoot() *cobra.Command {
 		commands []*cobra.Command
 	}{
 		{"Run a cluster:", []*cobra.Command{newStart(), newInit(), newCerts(), newLocal()}},
-		{"Read and write:", []*cobra.Command{newPut(), newGet(), newDel(), newScan(), newWatch(), newDelRange(), newAdd(), newTransfer(), newRequestStatus(), newImport(), newExport(), newArchive()}},
+		{"Read and write:", []*cobra.Command{newPut(), newGet(), newDel(), newScan(), newWatch(), newCursor(), newDelRange(), newAdd(), newTransfer(), newRequestStatus(), newImport(), newExport(), newArchive()}},
 		{"Operate a cluster:", []*cobra.Command{newStatus(), newEvents(), newAudit(), newConfig(), newPolicy(), newPin(), newCheck(), newRange(), newNode(), newLocks(), newUpgrade(), newBackup(), newSalvage(), newRestore(), newDoubt(), newOpen()}},
 		{"Try it and measure it:", []*cobra.Command{newDemo(), newBench()}},
 	} {

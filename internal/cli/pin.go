@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
@@ -90,6 +91,7 @@ type systemJSON struct {
 	Settings []settingJSON `json:"settings,omitempty"`
 	Policies []policyJSON  `json:"policies,omitempty"`
 	Pins     []pinJSON     `json:"pins,omitempty"`
+	Cursors  []cursorJSON  `json:"cursors,omitempty"`
 	Backups  []backupJSON  `json:"backups,omitempty"`
 	// LaggingFeeds has a sentence for each.
 	LaggingFeeds []string `json:"lagging_feeds,omitempty"`
@@ -105,6 +107,9 @@ func describeSystem(r *seampb.StatusResponse) systemJSON {
 	s.LaggingFeeds, s.now = admin.LaggingFeeds(r), cmp.Or(r.Now, time.Now().UnixNano())
 	for _, j := range r.System.GetBackups() {
 		s.Backups = append(s.Backups, describeBackup(j))
+	}
+	for _, c := range r.System.GetCursors() {
+		s.Cursors = append(s.Cursors, describeCursor(client.Cursor{Name: c.Name, Start: c.Start, End: c.End, Timestamp: c.Timestamp, TTL: time.Duration(c.Ttl), By: c.By}))
 	}
 	for _, n := range r.Nodes {
 		s.HistoryBytes += n.HistoryBytes
@@ -129,6 +134,11 @@ func (s systemJSON) writeSystem(w io.Writer) {
 		oldest := s.Pins[0]
 		fmt.Fprintf(w, "%s, the oldest %q, until %s. The nodes keep %s of history, back to %s.\n", plural(len(s.Pins), "pin"), oldest.Name,
 			oldest.Expires.Format(time.RFC3339), humanize.IBytes(uint64(s.HistoryBytes)), time.Unix(0, int64(oldest.Timestamp)).Format(time.RFC3339))
+	}
+	if len(s.Cursors) > 0 {
+		oldest := s.Cursors[0]
+		fmt.Fprintf(w, "%s. The furthest behind is %q, by %v. The nodes keep %s of history.\n", plural(len(s.Cursors), "cursor"), oldest.Name,
+			time.Duration(max(s.now-int64(oldest.Timestamp), 0)).Round(time.Second), humanize.IBytes(uint64(s.HistoryBytes)))
 	}
 	if s.SystemStale {
 		fmt.Fprintln(w, "The node that answered cannot read the settings and pins from the first range. Until it can, it collects no newer history.")

@@ -29,19 +29,31 @@ deletion of each key that had a value. The command waits out any failure of node
 A checkpoint says that all changes through its timestamp have been printed, so no
 transaction is half there. The first line is one. Each ends with a position, which also
 names the cluster. To go on later, give the last position as --from, and drop any lines
-that came after it. That works for history.keep, or for as long as a pin keeps it.
+that came after it. That works for history.keep, or as far back as a cursor or a pin keeps it.
 Any other cluster, such as one that was restored from this one's backup, refuses it.
+
+With --cursor, and no START or END, it prints that cursor's keys from its timestamp on. It does
+not advance the cursor.
 
 With --json, keys and values are spelled as "seam export" spells them: as text, or in
 "key_base64" and "value_base64" if they are not UTF-8. Without it, unprintable bytes are \xNN.`,
-		Example: "  seam watch --prefix acct/\n  seam watch '' '' --from -1m --json",
+		Example: "  seam watch --prefix acct/\n  seam watch --cursor warehouse --json\n  seam watch '' '' --from -1m --json",
 	}
 	from := new(feedStart)
 	cmd.Flags().Var(from, "from", "resume from a position, or begin after a timestamp, a time ago such as -2s, or an RFC 3339 time (default now)")
 	var bounds spanArgs
-	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
-		span, out := bounds.span(args), changePrinter{Writer: bufio.NewWriterSize(s.out, 256<<10), json: s.json}
-		for batch, err := range c.Watch(ctx, span.Start, span.End, client.WatchOptions{Position: from.position, After: from.resolve(c.Now())}) {
+	name := cmd.Flags().String("cursor", "", "watch the keys of the cursor with this `NAME`, from its timestamp")
+	bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		options, out := client.WatchOptions{Position: from.position, After: from.resolve(c.Now())}, changePrinter{Writer: bufio.NewWriterSize(s.out, 256<<10), json: s.json}
+		var span keys.Span
+		if !s.given("cursor") {
+			span = bounds.span(args)
+		} else if cursor, err := c.Cursor(ctx, *name); err != nil {
+			return cursorError(err)
+		} else if span.Start, span.End = cursor.Start, cursor.End; !s.given("from") {
+			options.Position = cursor.Position
+		}
+		for batch, err := range c.Watch(ctx, span.Start, span.End, options) {
 			switch {
 			case err == nil:
 				err = out.print(batch)
@@ -50,7 +62,7 @@ With --json, keys and values are spelled as "seam export" spells them: as text, 
 			case errors.Is(err, client.ErrOtherCluster):
 				err = fmt.Errorf("%w; check --endpoints, or after a restore, copy the keys again", err)
 			case errors.Is(err, client.ErrTooOld):
-				err = fmt.Errorf(`%w; scan the keys again, and use "seam pin create" or history.keep to keep more history`, err)
+				err = fmt.Errorf(`%w; scan the keys again, and use "seam cursor create" to keep more history`, err)
 			}
 			if err != nil {
 				return err
@@ -58,6 +70,16 @@ With --json, keys and values are spelled as "seam export" spells them: as text, 
 		}
 		return nil
 	}))
+	checkSpan := cmd.Args
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if !cmd.Flags().Changed("cursor") {
+			return checkSpan(cmd, args)
+		} else if len(args) > 0 || bounds.prefix {
+			return errors.New("a cursor has its own keys, so give no others")
+		}
+		return nil
+	}
+	return cmd
 }
 
 // A feedStart is the value of --from: a position, or else a moment.

@@ -83,6 +83,8 @@ type Host struct {
 	Actor func(context.Context) *seampb.Actor
 	// Hindered is told of a call that must be attempted again, for another reason than overload. It must not block.
 	Hindered func(context.Context)
+	// Cursors answers a call about cursors, for the caller that a context belongs to.
+	Cursors func(context.Context, *seampb.CursorRequest) (*seampb.CursorResponse, error)
 }
 
 type setup struct {

@@ -89,7 +89,7 @@ func (n *Node) spreadFrom() int64 {
 
 func (n *Node) makeClient() (err error) {
 	n.client, err = client.NewInside(client.Host{
-		Local: local{n.server}, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn, Hindered: rpc.Excuse,
+		Local: local{n.server}, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn, Hindered: rpc.Excuse, Cursors: n.doCursors,
 	}, client.Config{Dial: n.dial, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second})
 	if err != nil {
 		return err
@@ -116,6 +116,7 @@ func (n *Node) dial(ctx context.Context, addr string) (net.Conn, error) {
 func (n *Node) serveClients() error {
 	publicapi.Register(n.server.RPC(), n.client)
 	n.serveSystem()
+	n.serveCursors()
 	n.watches = etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
 		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, MaxResponse: n.server.Pool().Largest(),
 		IDs: func() (cluster, store uint64) {

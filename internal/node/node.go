@@ -29,6 +29,7 @@ import (
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/serve/backupapi"
+	"github.com/seamkv/seam/internal/serve/cursorapi"
 	"github.com/seamkv/seam/internal/serve/etcdapi"
 	"github.com/seamkv/seam/internal/serve/history"
 	"github.com/seamkv/seam/internal/serve/server"
@@ -63,6 +64,7 @@ type Node struct {
 	web          *preauth.Listener
 	http         *http.Server
 	backups      *backupapi.Service
+	cursors      *cursorapi.Service
 
 	// instance is the latest, even while it is stopped. It is nil if the node
 	// started on a full disk or a broken store, until one opens.

@@ -86,7 +86,7 @@ func (n *Node) systemStatus() *seampb.SystemStatus {
 		return nil
 	}
 	c := in.store.System()
-	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Backups: c.Backups, Stale: n.system.PollFailed() && in.store.SystemStale()}
+	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Cursors: c.Cursors, Backups: c.Backups, Stale: n.system.PollFailed() && in.store.SystemStale()}
 }
 
 // sureTime is the cluster's clock, or 0 while the node is unsure of it.
@@ -119,6 +119,7 @@ func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
 	s.gauge("history_bytes", "About how much of what the replicas store is old versions, which pins keep from being collected.", float64(stats.HistoryBytes))
 	s.flag("system_stale", "Whether the node cannot read the cluster's settings and pins, and so collects no newer history.", st.GetStale())
 	s.gauge("feed_lag_seconds", "How far behind the slowest open feed is, of those that this node serves or has lately been told of.", time.Duration(n.slowestFeed().GetLag()).Seconds())
+	s.cursors(n.timeForAges(), st.GetCursors())
 	s.backups(n, st.GetBackups())
 	s.counter("audit_entries_dropped_total", "Entries of the audit trail that came faster than they could be written.", n.system.Dropped())
 }

@@ -5,7 +5,7 @@ from ._client import Client
 from ._errors import DeclinedError, InvalidError, OutcomeUnknownError, SeamError, UnavailableError
 from ._hold import Hold
 from ._input import Data, Span
-from ._results import Added, Change, Changes, Committed, Found, Item, Page, RequestStatus, Result, Written
+from ._results import Added, Change, Changes, Committed, Cursor, Found, Item, Page, RequestStatus, Result, Written
 from ._transaction import BalanceOf, CommitTime, Field, Is, SequenceOf, Transaction
 
 __all__ = [
@@ -17,6 +17,7 @@ __all__ = [
     "Client",
     "CommitTime",
     "Committed",
+    "Cursor",
     "Data",
     "DeclinedError",
     "Field",

@@ -16,7 +16,7 @@ from ._errors import invalid
 from ._feed import Feed
 from ._input import Data, Span
 from ._nodes import Failure, Nodes
-from ._results import Added, Changes, Committed, Found, Item, Page, RequestStatus, Written, item_of, previous_of, result_of
+from ._results import Added, Changes, Committed, Cursor, Found, Item, Page, RequestStatus, Written, cursor_of, item_of, previous_of, result_of
 from ._retry import Call
 from ._transaction import Is, Transaction, comparison_of
 
@@ -225,22 +225,56 @@ class AsyncClient:
         end: Data | None = None,
         position: str | None = None,
         after: int | None = None,
+        cursor: str | None = None,
         return_previous: bool = False,
         timeout: float | None = None,
     ) -> AsyncGenerator[Changes, None]:
         """Gives every change to a span once and in order, through failures of nodes, until you stop or close the client.
 
         It resumes at a saved position, or begins after a timestamp, such as a scan's. With neither, it begins now.
+        Given a cursor, it has that span, and begins there in place of now. It does not advance the cursor.
         """
         request = wire.WatchRequest(
             position=None if position is None else check.text("position", position),
             after=check.optional_integer("after", after),
+            cursor=None if cursor is None else check.text("cursor", cursor),
             return_previous=check.flag("return_previous", return_previous),
         )
         request.start_bytes, request.end_bytes = check.bounds(Span(prefix=prefix, start=start, end=end))
         async with aclosing(Feed(self._nodes, request, self._timeout_of(timeout)).follow()) as feed:
             async for batch in feed:
                 yield batch
+
+    async def create_cursor(
+        self,
+        name: str,
+        *,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        end: Data | None = None,
+        ttl_seconds: int = 0,
+        timeout: float | None = None,
+    ) -> Cursor:
+        """Keeps a span's history from now on, for up to ttl_seconds behind. If you have that cursor already, it stays where it is."""
+        request = wire.CreateCursorRequest(name=check.text("the name", name), ttl_seconds=check.integer("ttl_seconds", ttl_seconds))
+        request.span.start_bytes, request.span.end_bytes = check.bounds(Span(prefix=prefix, start=start, end=end))
+        request.span.SetInParent()
+        return cursor_of(await self._unary(self._new_call(timeout), "CreateCursor", request, wire.Cursor))
+
+    async def advance_cursor(self, name: str, position: str, *, timeout: float | None = None) -> Cursor:
+        """Gives up a cursor's history before a position, once the changes through there are saved. Call it at most every few seconds."""
+        request = wire.AdvanceCursorRequest(name=check.text("the name", name), position=check.text("the position", position))
+        return cursor_of(await self._unary(self._new_call(timeout), "AdvanceCursor", request, wire.Cursor))
+
+    async def list_cursors(self, *, timeout: float | None = None) -> list[Cursor]:
+        """Lists the cursors whose keys you may read, the furthest behind first."""
+        answer = await self._unary(self._new_call(timeout), "ListCursors", wire.ListCursorsRequest(), wire.ListCursorsResponse)
+        return [cursor_of(cursor) for cursor in answer.cursors]
+
+    async def drop_cursor(self, name: str, *, timeout: float | None = None) -> None:
+        """Ends a cursor, so that its history can be collected."""
+        request = wire.DropCursorRequest(name=check.text("the name", name))
+        await self._unary(self._new_call(timeout), "DropCursor", request, wire.DropCursorResponse)
 
     async def now(self, *, timeout: float | None = None) -> int:
         """Reads the cluster's clock, for a request_date or a read of the past."""

@@ -68,6 +68,10 @@ class Client:
     transaction_status = _blocking(AsyncClient.transaction_status)
     request_status = _blocking(AsyncClient.request_status)
     watch = _iterating(AsyncClient.watch)
+    create_cursor = _blocking(AsyncClient.create_cursor)
+    advance_cursor = _blocking(AsyncClient.advance_cursor)
+    list_cursors = _blocking(AsyncClient.list_cursors)
+    drop_cursor = _blocking(AsyncClient.drop_cursor)
     now = _blocking(AsyncClient.now)
     close = _blocking(AsyncClient.close)
 

@@ -80,7 +80,7 @@ class Feed:
         if response.checkpoint and not response.position:
             raise UnavailableError("REFUSED", "the node's release is older than this package, and gives a feed no position")
         known = max(0, self._delivered - self._received)
-        fresh = [Change(item_of(change.item), change.deleted, previous_of(change)) for change in response.changes[known:]]
+        fresh = [Change(item_of(change.item), change.deleted, previous_of(change), change.archived) for change in response.changes[known:]]
         self._received += len(response.changes)
         self._delivered = max(self._delivered, self._received)
         if response.position:

@@ -92,6 +92,21 @@ class Change:
     deleted: bool
     # What it replaced, with return_previous.
     previous: Item | None
+    # It was deleted because it was moved to an archive. A mirror that keeps history should keep it.
+    archived: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Cursor:
+    """Keeps the history of a span from its timestamp on."""
+
+    name: str
+    timestamp: int
+    position: str
+    # When it ends, unless it is advanced.
+    expires: int
+    # The name in its creator's certificate.
+    by: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -117,3 +132,7 @@ def previous_of(holder: wire.WriteResponse | wire.Change) -> Item | None:
 def result_of(result: wire.Result) -> Result:
     item = item_of(result.item) if result.HasField("item") else None
     return Result(item, [item_of(each) for each in result.items], result.total if result.HasField("total") else None, result.key or None)
+
+
+def cursor_of(cursor: wire.Cursor) -> Cursor:
+    return Cursor(cursor.name, cursor.timestamp, cursor.position, cursor.expires, cursor.by)

@@ -32,6 +32,16 @@ class AddResponse(_message.Message):
     total: int
     def __init__(self, timestamp: _Optional[int] = ..., total: _Optional[int] = ...) -> None: ...
 
+class AdvanceCursorRequest(_message.Message):
+    __slots__ = ["name", "position", "timestamp"]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    position: str
+    timestamp: int
+    def __init__(self, name: _Optional[str] = ..., position: _Optional[str] = ..., timestamp: _Optional[int] = ...) -> None: ...
+
 class BatchCommitRequest(_message.Message):
     __slots__ = ["transactions"]
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
@@ -130,6 +140,38 @@ class Condition(_message.Message):
     span: Span
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., span: _Optional[_Union[Span, _Mapping]] = ..., commit_time: _Optional[_Union[Period, _Mapping]] = ..., **kwargs) -> None: ...
 
+class CreateCursorRequest(_message.Message):
+    __slots__ = ["name", "span", "ttl_seconds"]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    TTL_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    span: Span
+    ttl_seconds: int
+    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[Span, _Mapping]] = ..., ttl_seconds: _Optional[int] = ...) -> None: ...
+
+class Cursor(_message.Message):
+    __slots__ = ["by", "end", "end_bytes", "expires", "name", "position", "start", "start_bytes", "timestamp"]
+    BY_FIELD_NUMBER: _ClassVar[int]
+    END_BYTES_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    START_BYTES_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    by: str
+    end: str
+    end_bytes: bytes
+    expires: int
+    name: str
+    position: str
+    start: str
+    start_bytes: bytes
+    timestamp: int
+    def __init__(self, name: _Optional[str] = ..., start: _Optional[str] = ..., start_bytes: _Optional[bytes] = ..., end: _Optional[str] = ..., end_bytes: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., position: _Optional[str] = ..., expires: _Optional[int] = ..., by: _Optional[str] = ...) -> None: ...
+
 class DeleteRequest(_message.Message):
     __slots__ = ["conditions", "key", "key_bytes", "request_date", "request_id", "return_previous"]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -145,6 +187,16 @@ class DeleteRequest(_message.Message):
     request_id: str
     return_previous: bool
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., conditions: _Optional[_Iterable[_Union[Comparison, _Mapping]]] = ..., return_previous: bool = ..., request_id: _Optional[str] = ..., request_date: _Optional[int] = ...) -> None: ...
+
+class DropCursorRequest(_message.Message):
+    __slots__ = ["name"]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class DropCursorResponse(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
 
 class EncodedBatch(_message.Message):
     __slots__ = ["transactions"]
@@ -219,6 +271,16 @@ class Item(_message.Message):
     value_bytes: bytes
     version: int
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., modified: _Optional[int] = ..., created: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
+
+class ListCursorsRequest(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class ListCursorsResponse(_message.Message):
+    __slots__ = ["cursors"]
+    CURSORS_FIELD_NUMBER: _ClassVar[int]
+    cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
+    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ...) -> None: ...
 
 class NowRequest(_message.Message):
     __slots__ = []
@@ -479,8 +541,9 @@ class TransferResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ["after", "end", "end_bytes", "position", "prefix", "return_previous", "start", "start_bytes"]
+    __slots__ = ["after", "cursor", "end", "end_bytes", "position", "prefix", "return_previous", "start", "start_bytes"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
     END_BYTES_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
@@ -489,6 +552,7 @@ class WatchRequest(_message.Message):
     START_BYTES_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     after: int
+    cursor: str
     end: str
     end_bytes: bytes
     position: str
@@ -496,7 +560,7 @@ class WatchRequest(_message.Message):
     return_previous: bool
     start: str
     start_bytes: bytes
-    def __init__(self, start: _Optional[str] = ..., start_bytes: _Optional[bytes] = ..., end: _Optional[str] = ..., end_bytes: _Optional[bytes] = ..., prefix: _Optional[str] = ..., after: _Optional[int] = ..., return_previous: bool = ..., position: _Optional[str] = ...) -> None: ...
+    def __init__(self, start: _Optional[str] = ..., start_bytes: _Optional[bytes] = ..., end: _Optional[str] = ..., end_bytes: _Optional[bytes] = ..., prefix: _Optional[str] = ..., after: _Optional[int] = ..., return_previous: bool = ..., position: _Optional[str] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class WatchResponse(_message.Message):
     __slots__ = ["changes", "checkpoint", "position"]

@@ -261,6 +261,18 @@ class Cluster(unittest.TestCase):
         with self.fails(InvalidError, "OTHER_CLUSTER"):
             next(seam.watch(prefix=key, position=position[:-1] + ("2" if position.endswith("1") else "1")))
 
+    def test_a_cursor_says_where_a_feed_begins(self) -> None:
+        seam, key = self.seam, self.prefix
+        made = seam.create_cursor(key, prefix=key, ttl_seconds=600)
+        seam.put(key, "1")
+        batch = next(batch for batch in seam.watch(cursor=key) if batch.changes)
+        self.assertEqual((batch.changes[0].item.key, batch.changes[0].archived), (key, False))
+        self.assertGreater(seam.advance_cursor(key, batch.position).expires, made.expires)
+        self.assertIn(key, [cursor.name for cursor in seam.list_cursors()])
+        seam.drop_cursor(key)
+        with self.fails(InvalidError, "NOT_FOUND"):
+            next(seam.watch(cursor=key))
+
     def test_a_certificate_for_a_prefix_needs_no_request_ids_and_a_readers_cannot_write(self) -> None:
         def with_certificate(*grant: str) -> Client:
             name, folder = str(uuid.uuid4()), os.environ["SEAM_CERTS"]

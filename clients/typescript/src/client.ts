@@ -4,7 +4,7 @@ import { type DescMessage, fromBinary, type MessageInitShape, type MessageShape 
 import { Batcher } from "./batcher";
 import { Clock } from "./clock";
 import { invalid } from "./errors";
-import { type Changes, Feed } from "./feed";
+import { type Changes, type Cursor, cursorOf, Feed } from "./feed";
 import type { Data, Integer, Span } from "./input";
 import * as input from "./input";
 import { Item, optionalItem } from "./item";
@@ -70,6 +70,8 @@ export interface WatchOptions extends Span, CallOptions {
   position?: string;
   /** Begins after a timestamp, such as a scan's. */
   after?: bigint;
+  /** Watches this cursor's span, and begins at the cursor unless there is a `position` or `after`. It does not advance it. */
+  cursor?: string;
   returnPrevious?: boolean;
 }
 
@@ -242,14 +244,44 @@ export class Client {
 
   /** Gives every change to a span once and in order, through failures of nodes, until you stop or close the client. */
   async *watch(options: WatchOptions = {}): AsyncGenerator<Changes, void> {
-    input.only(options, [...input.spanOptions, "position", "after", "returnPrevious", "timeoutMs"]);
+    input.only(options, [...input.spanOptions, "position", "after", "cursor", "returnPrevious", "timeoutMs"]);
     const request = {
       ...input.span(options),
       position: options.position === undefined ? undefined : input.text("position", options.position),
       after: input.optionalInteger("after", options.after),
+      cursor: options.cursor === undefined ? undefined : input.text("cursor", options.cursor),
       returnPrevious: input.flag("returnPrevious", options.returnPrevious),
     };
     yield* new Feed(this.#nodes, request, input.duration("timeoutMs", options.timeoutMs, this.#timeoutMs)).follow();
+  }
+
+  /** Keeps a span's history from now on, for up to `ttlSeconds` behind. If you have that cursor already, it stays where it is. */
+  async createCursor(name: string, options: Span & CallOptions & { ttlSeconds?: Integer }): Promise<Cursor> {
+    input.only(options, [...input.spanOptions, "ttlSeconds", "timeoutMs"]);
+    const ttlSeconds = input.optionalInteger("ttlSeconds", options.ttlSeconds);
+    const request = encode(wire.CreateCursorRequestSchema, { name: input.text("the name", name), span: input.span(options), ttlSeconds });
+    return cursorOf(await this.#unary(this.#newCall(options), "CreateCursor", request, wire.CursorSchema));
+  }
+
+  /** Gives up a cursor's history before a position. Call it once the changes through there are saved, and at most every few seconds. */
+  async advanceCursor(name: string, position: string, options: CallOptions = {}): Promise<Cursor> {
+    input.only(options, ["timeoutMs"]);
+    const request = { name: input.text("the name", name), position: input.text("the position", position) };
+    const encoded = encode(wire.AdvanceCursorRequestSchema, request);
+    return cursorOf(await this.#unary(this.#newCall(options), "AdvanceCursor", encoded, wire.CursorSchema));
+  }
+
+  /** Lists the cursors whose keys you may read, the furthest behind first. */
+  async listCursors(options: CallOptions = {}): Promise<Cursor[]> {
+    input.only(options, ["timeoutMs"]);
+    const { cursors } = await this.#unary(this.#newCall(options), "ListCursors", new Uint8Array(), wire.ListCursorsResponseSchema);
+    return cursors.map(cursorOf);
+  }
+
+  async dropCursor(name: string, options: CallOptions = {}): Promise<void> {
+    input.only(options, ["timeoutMs"]);
+    const request = encode(wire.DropCursorRequestSchema, { name: input.text("the name", name) });
+    await this.#unary(this.#newCall(options), "DropCursor", request, wire.DropCursorResponseSchema);
   }
 
   /** Reads the cluster's clock, for a `requestDate` or a read of the past. */

@@ -13,6 +13,7 @@ export const declines = [
 /** What may be wrong with a request. */
 export const mistakes = [
   "INVALID",
+  "NOT_FOUND",
   "OTHER_CLUSTER",
   "PERMISSION_DENIED",
   "REQUEST_ID_REUSED",

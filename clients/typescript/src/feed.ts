@@ -20,6 +20,8 @@ export interface Change {
   /** If the key was deleted, only its key and `modified` are set. */
   item: Item;
   deleted: boolean;
+  /** It was deleted because it was moved to an archive. A mirror that keeps history should keep it. */
+  archived: boolean;
   /** What it replaced, with `returnPrevious`. */
   previous: Item | undefined;
 }
@@ -34,6 +36,22 @@ export interface Changes {
   position: string | undefined;
   /** The position's timestamp. Every change through it has been delivered, and no later one. */
   checkpoint: bigint | undefined;
+}
+
+/** Keeps the history of a span from its timestamp on. */
+export interface Cursor {
+  name: string;
+  timestamp: bigint;
+  position: string;
+  /** When it ends, unless it is advanced. */
+  expires: bigint;
+  /** The name in its creator's certificate. */
+  by: string;
+}
+
+/** @internal */
+export function cursorOf({ name, timestamp, position, expires, by }: wire.Cursor): Cursor {
+  return { name, timestamp, position, expires, by };
 }
 
 /** @internal */
@@ -122,6 +140,6 @@ export class Feed {
   }
 }
 
-function changeOf({ item, deleted, previous }: wire.Change): Change {
-  return { item: new Item(item as wire.Item), deleted, previous: optionalItem(previous) };
+function changeOf({ item, deleted, archived, previous }: wire.Change): Change {
+  return { item: new Item(item as wire.Item), deleted, archived, previous: optionalItem(previous) };
 }

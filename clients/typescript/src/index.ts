@@ -15,7 +15,7 @@ export type {
 export { Client } from "./client";
 export type { Reason } from "./errors";
 export { DeclinedError, InvalidError, OutcomeUnknownError, SeamError, UnavailableError } from "./errors";
-export type { Change, Changes } from "./feed";
+export type { Change, Changes, Cursor } from "./feed";
 export { Hold } from "./hold";
 export type { Data, Integer, Span } from "./input";
 export type { Item } from "./item";

@@ -15,7 +15,7 @@ const [LEAST_GRACE_MS, MOST_GRACE_MS] = [400, 6400];
 /** Why one attempt did not succeed. It is no Error, since a whole batch may fail at once and stacks are dear. */
 export class Failure {
   constructor(
-    readonly reason: Reason | "NOT_FOUND",
+    readonly reason: Reason,
     readonly message: string,
     readonly detail?: wire.Error,
   ) {}

@@ -70,7 +70,7 @@ export class Call {
 
   #errorOf(failure: Failure): SeamError {
     const { message, detail } = failure;
-    const reason = failure.reason as Reason;
+    const reason = failure.reason;
     if ((declines as readonly Reason[]).includes(reason)) {
       return Object.assign(new DeclinedError(reason, message), { index: detail?.index, total: detail?.total });
     }

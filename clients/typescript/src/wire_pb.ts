@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgZzZWFta3YiwgEKBEl0ZW0SEAoDa2V5GAEgASgJSACIAQESFgoJa2V5X2J5dGVzGAIgASgMSAGIAQESEgoFdmFsdWUYAyABKAlIAogBARIYCgt2YWx1ZV9ieXRlcxgEIAEoDEgDiAEBEhAKCG1vZGlmaWVkGAUgASgDEg8KB2NyZWF0ZWQYBiABKAMSDwoHdmVyc2lvbhgHIAEoA0IGCgRfa2V5QgwKCl9rZXlfYnl0ZXNCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlcyJUCgpHZXRSZXF1ZXN0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSDwoCYXQYAyABKANIAIgBARIOCgZyZWNlbnQYBCABKAhCBQoDX2F0IksKD0JhdGNoR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJEhIKCmtleXNfYnl0ZXMYAiADKAwSDwoCYXQYAyABKANIAIgBAUIFCgNfYXQiRgoQQmF0Y2hHZXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSHwoHcmVzdWx0cxgCIAMoCzIOLnNlYW1rdi5SZXN1bHQi4gEKC1NjYW5SZXF1ZXN0Eg0KBXN0YXJ0GAEgASgJEhMKC3N0YXJ0X2J5dGVzGAIgASgMEgsKA2VuZBgDIAEoCRIRCgllbmRfYnl0ZXMYBCABKAwSDgoGcHJlZml4GAUgASgJEg0KBWxpbWl0GAYgASgFEhEKCWtleXNfb25seRgHIAEoCBIPCgJhdBgIIAEoA0gAiAEBEg4KBnJlY2VudBgJIAEoCBIQCghzbmFwc2hvdBgKIAEoCBISCgpwYWdlX3Rva2VuGAsgASgJEg8KB3JldmVyc2UYDCABKAhCBQoDX2F0IlcKDFNjYW5SZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSGwoFaXRlbXMYAiADKAsyDC5zZWFta3YuSXRlbRIXCg9uZXh0X3BhZ2VfdG9rZW4YAyABKAkivQEKDFdhdGNoUmVxdWVzdBINCgVzdGFydBgBIAEoCRITCgtzdGFydF9ieXRlcxgCIAEoDBILCgNlbmQYAyABKAkSEQoJZW5kX2J5dGVzGAQgASgMEg4KBnByZWZpeBgFIAEoCRISCgVhZnRlchgGIAEoA0gAiAEBEhcKD3JldHVybl9wcmV2aW91cxgHIAEoCBIVCghwb3NpdGlvbhgIIAEoCUgBiAEBQggKBl9hZnRlckILCglfcG9zaXRpb24iVgoNV2F0Y2hSZXNwb25zZRIfCgdjaGFuZ2VzGAEgAygLMg4uc2VhbWt2LkNoYW5nZRISCgpjaGVja3BvaW50GAIgASgDEhAKCHBvc2l0aW9uGAMgASgJImcKBkNoYW5nZRIaCgRpdGVtGAEgASgLMgwuc2VhbWt2Lkl0ZW0SDwoHZGVsZXRlZBgCIAEoCBIeCghwcmV2aW91cxgDIAEoCzIMLnNlYW1rdi5JdGVtEhAKCGFyY2hpdmVkGAQgASgIIvcBCgpDb21wYXJpc29uEi0KCHJlbGF0aW9uGAEgASgOMhsuc2VhbWt2LkNvbXBhcmlzb24uUmVsYXRpb24SDwoFdmFsdWUYAiABKAlIABIVCgt2YWx1ZV9ieXRlcxgDIAEoDEgAEhEKB3ZlcnNpb24YBCABKANIABIRCgdjcmVhdGVkGAUgASgDSAASEgoIbW9kaWZpZWQYBiABKANIABIQCgZleGlzdHMYByABKAhIACI7CghSZWxhdGlvbhIJCgVFUVVBTBAAEg0KCU5PVF9FUVVBTBABEggKBExFU1MQAhILCgdHUkVBVEVSEANCCQoHb3BlcmFuZCLzAQoKUHV0UmVxdWVzdBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEhIKBXZhbHVlGAMgASgJSACIAQESGAoLdmFsdWVfYnl0ZXMYBCABKAxIAYgBARImCgpjb25kaXRpb25zGAUgAygLMhIuc2VhbWt2LkNvbXBhcmlzb24SFwoPcmV0dXJuX3ByZXZpb3VzGAYgASgIEhcKCnJlcXVlc3RfaWQYByABKAlIAogBARIUCgxyZXF1ZXN0X2RhdGUYCCABKANCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlc0INCgtfcmVxdWVzdF9pZCKuAQoNRGVsZXRlUmVxdWVzdBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEiYKCmNvbmRpdGlvbnMYAyADKAsyEi5zZWFta3YuQ29tcGFyaXNvbhIXCg9yZXR1cm5fcHJldmlvdXMYBCABKAgSFwoKcmVxdWVzdF9pZBgFIAEoCUgAiAEBEhQKDHJlcXVlc3RfZGF0ZRgGIAEoA0INCgtfcmVxdWVzdF9pZCJjCg1Xcml0ZVJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAxINCgVmb3VuZBgCIAEoCBIjCghwcmV2aW91cxgDIAEoCzIMLnNlYW1rdi5JdGVtSACIAQFCCwoJX3ByZXZpb3VzIr4BCgpBZGRSZXF1ZXN0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSEwoGYW1vdW50GAMgASgDSACIAQESEAoDbWluGAQgASgDSAGIAQESFwoKcmVxdWVzdF9pZBgFIAEoCUgCiAEBEhQKDHJlcXVlc3RfZGF0ZRgGIAEoAxIQCgNtYXgYByABKANIA4gBAUIJCgdfYW1vdW50QgYKBF9taW5CDQoLX3JlcXVlc3RfaWRCBgoEX21heCIvCgtBZGRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSDQoFdG90YWwYAiABKAMi0QEKD1RyYW5zZmVyUmVxdWVzdBIMCgRmcm9tGAEgASgJEgoKAnRvGAIgASgJEhMKBmFtb3VudBgDIAEoA0gAiAEBEhAKA21pbhgEIAEoA0gBiAEBEhcKCnJlcXVlc3RfaWQYBSABKAlIAogBARIUCgxyZXF1ZXN0X2RhdGUYBiABKAMSEgoKbXVzdF9leGlzdBgHIAEoCBIQCgNtYXgYCCABKANIA4gBAUIJCgdfYW1vdW50QgYKBF9taW5CDQoLX3JlcXVlc3RfaWRCBgoEX21heCIlChBUcmFuc2ZlclJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAyLRAQoLVHJhbnNhY3Rpb24SJQoKY29uZGl0aW9ucxgBIAMoCzIRLnNlYW1rdi5Db25kaXRpb24SJQoKb3BlcmF0aW9ucxgCIAMoCzIRLnNlYW1rdi5PcGVyYXRpb24SJAoJb3RoZXJ3aXNlGAMgAygLMhEuc2VhbWt2Lk9wZXJhdGlvbhIXCgpyZXF1ZXN0X2lkGAQgASgJSACIAQESFAoMcmVxdWVzdF9kYXRlGAUgASgDEhAKCGJhbGFuY2VkGAYgASgIQg0KC19yZXF1ZXN0X2lkIowBCglDb25kaXRpb24SCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBIaCgRzcGFuGAMgASgLMgwuc2VhbWt2LlNwYW4SHgoCaXMYBCABKAsyEi5zZWFta3YuQ29tcGFyaXNvbhIjCgtjb21taXRfdGltZRgFIAEoCzIOLnNlYW1rdi5QZXJpb2QiUAoGUGVyaW9kEhMKBmJlZm9yZRgBIAEoA0gAiAEBEhcKCm5vdF9iZWZvcmUYAiABKANIAYgBAUIJCgdfYmVmb3JlQg0KC19ub3RfYmVmb3JlIloKBFNwYW4SDQoFc3RhcnQYASABKAkSEwoLc3RhcnRfYnl0ZXMYAiABKAwSCwoDZW5kGAMgASgJEhEKCWVuZF9ieXRlcxgEIAEoDBIOCgZwcmVmaXgYBSABKAkilgYKCU9wZXJhdGlvbhIkCgNnZXQYASABKAsyFS5zZWFta3YuT3BlcmF0aW9uLkdldEgAEiQKA3B1dBgCIAEoCzIVLnNlYW1rdi5PcGVyYXRpb24uUHV0SAASKgoGZGVsZXRlGAMgASgLMhguc2VhbWt2Lk9wZXJhdGlvbi5EZWxldGVIABIkCgNhZGQYBCABKAsyFS5zZWFta3YuT3BlcmF0aW9uLkFkZEgAEhwKBHNjYW4YBSABKAsyDC5zZWFta3YuU3BhbkgAEiMKC2RlbGV0ZV9zcGFuGAYgASgLMgwuc2VhbWt2LlNwYW5IABolCgNHZXQSCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBrDAQoDUHV0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSEgoFdmFsdWUYAyABKAlIAIgBARIYCgt2YWx1ZV9ieXRlcxgEIAEoDEgBiAEBEicKBmZpZWxkcxgFIAMoCzIXLnNlYW1rdi5PcGVyYXRpb24uRmllbGQSKwoKa2V5X2ZpZWxkcxgGIAMoCzIXLnNlYW1rdi5PcGVyYXRpb24uRmllbGRCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlcxpjCgVGaWVsZBIOCgR0ZXh0GAEgASgJSAASFQoLY29tbWl0X3RpbWUYAiABKAhIABIUCgpiYWxhbmNlX29mGAMgASgJSAASFQoLc2VxdWVuY2Vfb2YYBCABKAlIAEIGCgRraW5kGigKBkRlbGV0ZRILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMGqMBCgNBZGQSCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBITCgZhbW91bnQYAyABKANIAIgBARIQCgNtaW4YBCABKANIAYgBARIUCgxyZXR1cm5fdG90YWwYBSABKAgSEgoKbXVzdF9leGlzdBgGIAEoCBIQCgNtYXgYByABKANIAogBAUIJCgdfYW1vdW50QgYKBF9taW5CBgoEX21heEIGCgRraW5kIocBCgZSZXN1bHQSHwoEaXRlbRgBIAEoCzIMLnNlYW1rdi5JdGVtSACIAQESEgoFdG90YWwYAiABKANIAYgBARIbCgVpdGVtcxgDIAMoCzIMLnNlYW1rdi5JdGVtEhAKA2tleRgEIAEoCUgCiAEBQgcKBV9pdGVtQggKBl90b3RhbEIGCgRfa2V5ImkKDkNvbW1pdFJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAxIRCglzdWNjZWVkZWQYAiABKAgSEAoIcmVwbGF5ZWQYAyABKAgSHwoHcmVzdWx0cxgEIAMoCzIOLnNlYW1rdi5SZXN1bHQiPwoSQmF0Y2hDb21taXRSZXF1ZXN0EikKDHRyYW5zYWN0aW9ucxgBIAMoCzITLnNlYW1rdi5UcmFuc2FjdGlvbiLCAQoTQmF0Y2hDb21taXRSZXNwb25zZRI1CghvdXRjb21lcxgBIAMoCzIjLnNlYW1rdi5CYXRjaENvbW1pdFJlc3BvbnNlLk91dGNvbWUadAoHT3V0Y29tZRIuCgljb21taXR0ZWQYASABKAsyFi5zZWFta3YuQ29tbWl0UmVzcG9uc2VIAIgBARIhCgVlcnJvchgCIAEoCzINLnNlYW1rdi5FcnJvckgBiAEBQgwKCl9jb21taXR0ZWRCCAoGX2Vycm9yInUKFFJlcXVlc3RTdGF0dXNSZXF1ZXN0EhIKCnJlcXVlc3RfaWQYASABKAkSFAoMcmVxdWVzdF9kYXRlGAIgASgDEgsKA2tleRgDIAEoCRIRCglrZXlfYnl0ZXMYBCABKAwSEwoLdHJhbnNhY3Rpb24YBSABKAgiqAEKFVJlcXVlc3RTdGF0dXNSZXNwb25zZRIyCgVzdGF0ZRgBIAEoDjIjLnNlYW1rdi5SZXF1ZXN0U3RhdHVzUmVzcG9uc2UuU3RhdGUSEQoJdGltZXN0YW1wGAIgASgDIkgKBVN0YXRlEgsKB1VOS05PV04QABIKCgZBQlNFTlQQARILCgdBUFBMSUVEEAISDAoIREVDTElORUQQAxILCgdQQVJUSUFMEAQiDAoKTm93UmVxdWVzdCIgCgtOb3dSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiwwQKBUVycm9yEiQKBnJlYXNvbhgBIAEoDjIULnNlYW1rdi5FcnJvci5SZWFzb24SDwoHbWVzc2FnZRgCIAEoCRISCgVpbmRleBgDIAEoBUgAiAEBEhIKBXRvdGFsGAQgASgDSAGIAQESFgoJdGltZXN0YW1wGAUgASgDSAKIAQESFQoIcmVwbGF5ZWQYBiABKAhIA4gBASL8AgoGUmVhc29uEhMKD09VVENPTUVfVU5LTk9XThAAEhgKFFJFUVVFU1RfSURfRk9SR09UVEVOEAESDwoLVU5BVkFJTEFCTEUQAhIOCgpPVkVSTE9BREVEEAMSCwoHUkVGVVNFRBAEEg0KCUJFTE9XX01JThAFEg0KCUFCT1ZFX01BWBASEhQKEENPTkRJVElPTl9GQUlMRUQQBhIMCghPVkVSRkxPVxAHEhEKDU5PVF9BX0NPVU5URVIQCBIOCgpLRVlfQUJTRU5UEA8SDgoKS0VZX0VYSVNUUxATEhMKD1JFQURTX1RPT19MQVJHRRAQEgsKB0lOVkFMSUQQCRIVChFSRVFVRVNUX0lEX1JFVVNFRBAKEhUKEVBFUk1JU1NJT05fREVOSUVEEAsSFQoRVElNRVNUQU1QX1RPT19PTEQQDBIXChNUSU1FU1RBTVBfSU5fRlVUVVJFEA0SEQoNT1RIRVJfQ0xVU1RFUhAREg0KCU5PVF9GT1VORBAOQggKBl9pbmRleEIICgZfdG90YWxCDAoKX3RpbWVzdGFtcEILCglfcmVwbGF5ZWQiWwoGU3RhdHVzEiYKB2RldGFpbHMYAyADKAsyFS5zZWFta3YuU3RhdHVzLkRldGFpbBopCgZEZXRhaWwSEAoIdHlwZV91cmwYASABKAkSDQoFdmFsdWUYAiABKAwiJAoMRW5jb2RlZEJhdGNoEhQKDHRyYW5zYWN0aW9ucxgBIAMoDGIGcHJvdG8z");
+  fileDesc("Cgp3aXJlLnByb3RvEgZzZWFta3YiwgEKBEl0ZW0SEAoDa2V5GAEgASgJSACIAQESFgoJa2V5X2J5dGVzGAIgASgMSAGIAQESEgoFdmFsdWUYAyABKAlIAogBARIYCgt2YWx1ZV9ieXRlcxgEIAEoDEgDiAEBEhAKCG1vZGlmaWVkGAUgASgDEg8KB2NyZWF0ZWQYBiABKAMSDwoHdmVyc2lvbhgHIAEoA0IGCgRfa2V5QgwKCl9rZXlfYnl0ZXNCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlcyJUCgpHZXRSZXF1ZXN0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSDwoCYXQYAyABKANIAIgBARIOCgZyZWNlbnQYBCABKAhCBQoDX2F0IksKD0JhdGNoR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJEhIKCmtleXNfYnl0ZXMYAiADKAwSDwoCYXQYAyABKANIAIgBAUIFCgNfYXQiRgoQQmF0Y2hHZXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSHwoHcmVzdWx0cxgCIAMoCzIOLnNlYW1rdi5SZXN1bHQi4gEKC1NjYW5SZXF1ZXN0Eg0KBXN0YXJ0GAEgASgJEhMKC3N0YXJ0X2J5dGVzGAIgASgMEgsKA2VuZBgDIAEoCRIRCgllbmRfYnl0ZXMYBCABKAwSDgoGcHJlZml4GAUgASgJEg0KBWxpbWl0GAYgASgFEhEKCWtleXNfb25seRgHIAEoCBIPCgJhdBgIIAEoA0gAiAEBEg4KBnJlY2VudBgJIAEoCBIQCghzbmFwc2hvdBgKIAEoCBISCgpwYWdlX3Rva2VuGAsgASgJEg8KB3JldmVyc2UYDCABKAhCBQoDX2F0IlcKDFNjYW5SZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSGwoFaXRlbXMYAiADKAsyDC5zZWFta3YuSXRlbRIXCg9uZXh0X3BhZ2VfdG9rZW4YAyABKAki3QEKDFdhdGNoUmVxdWVzdBINCgVzdGFydBgBIAEoCRITCgtzdGFydF9ieXRlcxgCIAEoDBILCgNlbmQYAyABKAkSEQoJZW5kX2J5dGVzGAQgASgMEg4KBnByZWZpeBgFIAEoCRISCgVhZnRlchgGIAEoA0gAiAEBEhcKD3JldHVybl9wcmV2aW91cxgHIAEoCBIVCghwb3NpdGlvbhgIIAEoCUgBiAEBEhMKBmN1cnNvchgJIAEoCUgCiAEBQggKBl9hZnRlckILCglfcG9zaXRpb25CCQoHX2N1cnNvciJWCg1XYXRjaFJlc3BvbnNlEh8KB2NoYW5nZXMYASADKAsyDi5zZWFta3YuQ2hhbmdlEhIKCmNoZWNrcG9pbnQYAiABKAMSEAoIcG9zaXRpb24YAyABKAkiZwoGQ2hhbmdlEhoKBGl0ZW0YASABKAsyDC5zZWFta3YuSXRlbRIPCgdkZWxldGVkGAIgASgIEh4KCHByZXZpb3VzGAMgASgLMgwuc2VhbWt2Lkl0ZW0SEAoIYXJjaGl2ZWQYBCABKAgi4AEKBkN1cnNvchIMCgRuYW1lGAEgASgJEhIKBXN0YXJ0GAIgASgJSACIAQESGAoLc3RhcnRfYnl0ZXMYAyABKAxIAYgBARIQCgNlbmQYBCABKAlIAogBARIWCgllbmRfYnl0ZXMYBSABKAxIA4gBARIRCgl0aW1lc3RhbXAYBiABKAMSEAoIcG9zaXRpb24YByABKAkSDwoHZXhwaXJlcxgIIAEoAxIKCgJieRgJIAEoCUIICgZfc3RhcnRCDgoMX3N0YXJ0X2J5dGVzQgYKBF9lbmRCDAoKX2VuZF9ieXRlcyJUChNDcmVhdGVDdXJzb3JSZXF1ZXN0EgwKBG5hbWUYASABKAkSGgoEc3BhbhgCIAEoCzIMLnNlYW1rdi5TcGFuEhMKC3R0bF9zZWNvbmRzGAMgASgDIkkKFEFkdmFuY2VDdXJzb3JSZXF1ZXN0EgwKBG5hbWUYASABKAkSEAoIcG9zaXRpb24YAiABKAkSEQoJdGltZXN0YW1wGAMgASgDIhQKEkxpc3RDdXJzb3JzUmVxdWVzdCI2ChNMaXN0Q3Vyc29yc1Jlc3BvbnNlEh8KB2N1cnNvcnMYASADKAsyDi5zZWFta3YuQ3Vyc29yIiEKEURyb3BDdXJzb3JSZXF1ZXN0EgwKBG5hbWUYASABKAkiFAoSRHJvcEN1cnNvclJlc3BvbnNlIvcBCgpDb21wYXJpc29uEi0KCHJlbGF0aW9uGAEgASgOMhsuc2VhbWt2LkNvbXBhcmlzb24uUmVsYXRpb24SDwoFdmFsdWUYAiABKAlIABIVCgt2YWx1ZV9ieXRlcxgDIAEoDEgAEhEKB3ZlcnNpb24YBCABKANIABIRCgdjcmVhdGVkGAUgASgDSAASEgoIbW9kaWZpZWQYBiABKANIABIQCgZleGlzdHMYByABKAhIACI7CghSZWxhdGlvbhIJCgVFUVVBTBAAEg0KCU5PVF9FUVVBTBABEggKBExFU1MQAhILCgdHUkVBVEVSEANCCQoHb3BlcmFuZCLzAQoKUHV0UmVxdWVzdBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEhIKBXZhbHVlGAMgASgJSACIAQESGAoLdmFsdWVfYnl0ZXMYBCABKAxIAYgBARImCgpjb25kaXRpb25zGAUgAygLMhIuc2VhbWt2LkNvbXBhcmlzb24SFwoPcmV0dXJuX3ByZXZpb3VzGAYgASgIEhcKCnJlcXVlc3RfaWQYByABKAlIAogBARIUCgxyZXF1ZXN0X2RhdGUYCCABKANCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlc0INCgtfcmVxdWVzdF9pZCKuAQoNRGVsZXRlUmVxdWVzdBILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMEiYKCmNvbmRpdGlvbnMYAyADKAsyEi5zZWFta3YuQ29tcGFyaXNvbhIXCg9yZXR1cm5fcHJldmlvdXMYBCABKAgSFwoKcmVxdWVzdF9pZBgFIAEoCUgAiAEBEhQKDHJlcXVlc3RfZGF0ZRgGIAEoA0INCgtfcmVxdWVzdF9pZCJjCg1Xcml0ZVJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAxINCgVmb3VuZBgCIAEoCBIjCghwcmV2aW91cxgDIAEoCzIMLnNlYW1rdi5JdGVtSACIAQFCCwoJX3ByZXZpb3VzIr4BCgpBZGRSZXF1ZXN0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSEwoGYW1vdW50GAMgASgDSACIAQESEAoDbWluGAQgASgDSAGIAQESFwoKcmVxdWVzdF9pZBgFIAEoCUgCiAEBEhQKDHJlcXVlc3RfZGF0ZRgGIAEoAxIQCgNtYXgYByABKANIA4gBAUIJCgdfYW1vdW50QgYKBF9taW5CDQoLX3JlcXVlc3RfaWRCBgoEX21heCIvCgtBZGRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMSDQoFdG90YWwYAiABKAMi0QEKD1RyYW5zZmVyUmVxdWVzdBIMCgRmcm9tGAEgASgJEgoKAnRvGAIgASgJEhMKBmFtb3VudBgDIAEoA0gAiAEBEhAKA21pbhgEIAEoA0gBiAEBEhcKCnJlcXVlc3RfaWQYBSABKAlIAogBARIUCgxyZXF1ZXN0X2RhdGUYBiABKAMSEgoKbXVzdF9leGlzdBgHIAEoCBIQCgNtYXgYCCABKANIA4gBAUIJCgdfYW1vdW50QgYKBF9taW5CDQoLX3JlcXVlc3RfaWRCBgoEX21heCIlChBUcmFuc2ZlclJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAyLRAQoLVHJhbnNhY3Rpb24SJQoKY29uZGl0aW9ucxgBIAMoCzIRLnNlYW1rdi5Db25kaXRpb24SJQoKb3BlcmF0aW9ucxgCIAMoCzIRLnNlYW1rdi5PcGVyYXRpb24SJAoJb3RoZXJ3aXNlGAMgAygLMhEuc2VhbWt2Lk9wZXJhdGlvbhIXCgpyZXF1ZXN0X2lkGAQgASgJSACIAQESFAoMcmVxdWVzdF9kYXRlGAUgASgDEhAKCGJhbGFuY2VkGAYgASgIQg0KC19yZXF1ZXN0X2lkIowBCglDb25kaXRpb24SCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBIaCgRzcGFuGAMgASgLMgwuc2VhbWt2LlNwYW4SHgoCaXMYBCABKAsyEi5zZWFta3YuQ29tcGFyaXNvbhIjCgtjb21taXRfdGltZRgFIAEoCzIOLnNlYW1rdi5QZXJpb2QiUAoGUGVyaW9kEhMKBmJlZm9yZRgBIAEoA0gAiAEBEhcKCm5vdF9iZWZvcmUYAiABKANIAYgBAUIJCgdfYmVmb3JlQg0KC19ub3RfYmVmb3JlIloKBFNwYW4SDQoFc3RhcnQYASABKAkSEwoLc3RhcnRfYnl0ZXMYAiABKAwSCwoDZW5kGAMgASgJEhEKCWVuZF9ieXRlcxgEIAEoDBIOCgZwcmVmaXgYBSABKAkilgYKCU9wZXJhdGlvbhIkCgNnZXQYASABKAsyFS5zZWFta3YuT3BlcmF0aW9uLkdldEgAEiQKA3B1dBgCIAEoCzIVLnNlYW1rdi5PcGVyYXRpb24uUHV0SAASKgoGZGVsZXRlGAMgASgLMhguc2VhbWt2Lk9wZXJhdGlvbi5EZWxldGVIABIkCgNhZGQYBCABKAsyFS5zZWFta3YuT3BlcmF0aW9uLkFkZEgAEhwKBHNjYW4YBSABKAsyDC5zZWFta3YuU3BhbkgAEiMKC2RlbGV0ZV9zcGFuGAYgASgLMgwuc2VhbWt2LlNwYW5IABolCgNHZXQSCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBrDAQoDUHV0EgsKA2tleRgBIAEoCRIRCglrZXlfYnl0ZXMYAiABKAwSEgoFdmFsdWUYAyABKAlIAIgBARIYCgt2YWx1ZV9ieXRlcxgEIAEoDEgBiAEBEicKBmZpZWxkcxgFIAMoCzIXLnNlYW1rdi5PcGVyYXRpb24uRmllbGQSKwoKa2V5X2ZpZWxkcxgGIAMoCzIXLnNlYW1rdi5PcGVyYXRpb24uRmllbGRCCAoGX3ZhbHVlQg4KDF92YWx1ZV9ieXRlcxpjCgVGaWVsZBIOCgR0ZXh0GAEgASgJSAASFQoLY29tbWl0X3RpbWUYAiABKAhIABIUCgpiYWxhbmNlX29mGAMgASgJSAASFQoLc2VxdWVuY2Vfb2YYBCABKAlIAEIGCgRraW5kGigKBkRlbGV0ZRILCgNrZXkYASABKAkSEQoJa2V5X2J5dGVzGAIgASgMGqMBCgNBZGQSCwoDa2V5GAEgASgJEhEKCWtleV9ieXRlcxgCIAEoDBITCgZhbW91bnQYAyABKANIAIgBARIQCgNtaW4YBCABKANIAYgBARIUCgxyZXR1cm5fdG90YWwYBSABKAgSEgoKbXVzdF9leGlzdBgGIAEoCBIQCgNtYXgYByABKANIAogBAUIJCgdfYW1vdW50QgYKBF9taW5CBgoEX21heEIGCgRraW5kIocBCgZSZXN1bHQSHwoEaXRlbRgBIAEoCzIMLnNlYW1rdi5JdGVtSACIAQESEgoFdG90YWwYAiABKANIAYgBARIbCgVpdGVtcxgDIAMoCzIMLnNlYW1rdi5JdGVtEhAKA2tleRgEIAEoCUgCiAEBQgcKBV9pdGVtQggKBl90b3RhbEIGCgRfa2V5ImkKDkNvbW1pdFJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAxIRCglzdWNjZWVkZWQYAiABKAgSEAoIcmVwbGF5ZWQYAyABKAgSHwoHcmVzdWx0cxgEIAMoCzIOLnNlYW1rdi5SZXN1bHQiPwoSQmF0Y2hDb21taXRSZXF1ZXN0EikKDHRyYW5zYWN0aW9ucxgBIAMoCzITLnNlYW1rdi5UcmFuc2FjdGlvbiLCAQoTQmF0Y2hDb21taXRSZXNwb25zZRI1CghvdXRjb21lcxgBIAMoCzIjLnNlYW1rdi5CYXRjaENvbW1pdFJlc3BvbnNlLk91dGNvbWUadAoHT3V0Y29tZRIuCgljb21taXR0ZWQYASABKAsyFi5zZWFta3YuQ29tbWl0UmVzcG9uc2VIAIgBARIhCgVlcnJvchgCIAEoCzINLnNlYW1rdi5FcnJvckgBiAEBQgwKCl9jb21taXR0ZWRCCAoGX2Vycm9yInUKFFJlcXVlc3RTdGF0dXNSZXF1ZXN0EhIKCnJlcXVlc3RfaWQYASABKAkSFAoMcmVxdWVzdF9kYXRlGAIgASgDEgsKA2tleRgDIAEoCRIRCglrZXlfYnl0ZXMYBCABKAwSEwoLdHJhbnNhY3Rpb24YBSABKAgiqAEKFVJlcXVlc3RTdGF0dXNSZXNwb25zZRIyCgVzdGF0ZRgBIAEoDjIjLnNlYW1rdi5SZXF1ZXN0U3RhdHVzUmVzcG9uc2UuU3RhdGUSEQoJdGltZXN0YW1wGAIgASgDIkgKBVN0YXRlEgsKB1VOS05PV04QABIKCgZBQlNFTlQQARILCgdBUFBMSUVEEAISDAoIREVDTElORUQQAxILCgdQQVJUSUFMEAQiDAoKTm93UmVxdWVzdCIgCgtOb3dSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiwwQKBUVycm9yEiQKBnJlYXNvbhgBIAEoDjIULnNlYW1rdi5FcnJvci5SZWFzb24SDwoHbWVzc2FnZRgCIAEoCRISCgVpbmRleBgDIAEoBUgAiAEBEhIKBXRvdGFsGAQgASgDSAGIAQESFgoJdGltZXN0YW1wGAUgASgDSAKIAQESFQoIcmVwbGF5ZWQYBiABKAhIA4gBASL8AgoGUmVhc29uEhMKD09VVENPTUVfVU5LTk9XThAAEhgKFFJFUVVFU1RfSURfRk9SR09UVEVOEAESDwoLVU5BVkFJTEFCTEUQAhIOCgpPVkVSTE9BREVEEAMSCwoHUkVGVVNFRBAEEg0KCUJFTE9XX01JThAFEg0KCUFCT1ZFX01BWBASEhQKEENPTkRJVElPTl9GQUlMRUQQBhIMCghPVkVSRkxPVxAHEhEKDU5PVF9BX0NPVU5URVIQCBIOCgpLRVlfQUJTRU5UEA8SDgoKS0VZX0VYSVNUUxATEhMKD1JFQURTX1RPT19MQVJHRRAQEgsKB0lOVkFMSUQQCRIVChFSRVFVRVNUX0lEX1JFVVNFRBAKEhUKEVBFUk1JU1NJT05fREVOSUVEEAsSFQoRVElNRVNUQU1QX1RPT19PTEQQDBIXChNUSU1FU1RBTVBfSU5fRlVUVVJFEA0SEQoNT1RIRVJfQ0xVU1RFUhAREg0KCU5PVF9GT1VORBAOQggKBl9pbmRleEIICgZfdG90YWxCDAoKX3RpbWVzdGFtcEILCglfcmVwbGF5ZWQiWwoGU3RhdHVzEiYKB2RldGFpbHMYAyADKAsyFS5zZWFta3YuU3RhdHVzLkRldGFpbBopCgZEZXRhaWwSEAoIdHlwZV91cmwYASABKAkSDQoFdmFsdWUYAiABKAwiJAoMRW5jb2RlZEJhdGNoEhQKDHRyYW5zYWN0aW9ucxgBIAMoDGIGcHJvdG8z");
 
 /**
  * @generated from message seamkv.Item
@@ -282,6 +282,11 @@ export type WatchRequest = Message<"seamkv.WatchRequest"> & {
    * @generated from field: optional string position = 8;
    */
   position?: string;
+
+  /**
+   * @generated from field: optional string cursor = 9;
+   */
+  cursor?: string;
 };
 
 /**
@@ -351,6 +356,177 @@ export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
   messageDesc(file_wire, 8);
 
 /**
+ * @generated from message seamkv.Cursor
+ */
+export type Cursor = Message<"seamkv.Cursor"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: optional string start = 2;
+   */
+  start?: string;
+
+  /**
+   * @generated from field: optional bytes start_bytes = 3;
+   */
+  startBytes?: Uint8Array;
+
+  /**
+   * @generated from field: optional string end = 4;
+   */
+  end?: string;
+
+  /**
+   * @generated from field: optional bytes end_bytes = 5;
+   */
+  endBytes?: Uint8Array;
+
+  /**
+   * @generated from field: int64 timestamp = 6;
+   */
+  timestamp: bigint;
+
+  /**
+   * @generated from field: string position = 7;
+   */
+  position: string;
+
+  /**
+   * @generated from field: int64 expires = 8;
+   */
+  expires: bigint;
+
+  /**
+   * @generated from field: string by = 9;
+   */
+  by: string;
+};
+
+/**
+ * Describes the message seamkv.Cursor.
+ * Use `create(CursorSchema)` to create a new message.
+ */
+export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
+  messageDesc(file_wire, 9);
+
+/**
+ * @generated from message seamkv.CreateCursorRequest
+ */
+export type CreateCursorRequest = Message<"seamkv.CreateCursorRequest"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: seamkv.Span span = 2;
+   */
+  span?: Span;
+
+  /**
+   * @generated from field: int64 ttl_seconds = 3;
+   */
+  ttlSeconds: bigint;
+};
+
+/**
+ * Describes the message seamkv.CreateCursorRequest.
+ * Use `create(CreateCursorRequestSchema)` to create a new message.
+ */
+export const CreateCursorRequestSchema: GenMessage<CreateCursorRequest> = /*@__PURE__*/
+  messageDesc(file_wire, 10);
+
+/**
+ * @generated from message seamkv.AdvanceCursorRequest
+ */
+export type AdvanceCursorRequest = Message<"seamkv.AdvanceCursorRequest"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: string position = 2;
+   */
+  position: string;
+
+  /**
+   * @generated from field: int64 timestamp = 3;
+   */
+  timestamp: bigint;
+};
+
+/**
+ * Describes the message seamkv.AdvanceCursorRequest.
+ * Use `create(AdvanceCursorRequestSchema)` to create a new message.
+ */
+export const AdvanceCursorRequestSchema: GenMessage<AdvanceCursorRequest> = /*@__PURE__*/
+  messageDesc(file_wire, 11);
+
+/**
+ * @generated from message seamkv.ListCursorsRequest
+ */
+export type ListCursorsRequest = Message<"seamkv.ListCursorsRequest"> & {
+};
+
+/**
+ * Describes the message seamkv.ListCursorsRequest.
+ * Use `create(ListCursorsRequestSchema)` to create a new message.
+ */
+export const ListCursorsRequestSchema: GenMessage<ListCursorsRequest> = /*@__PURE__*/
+  messageDesc(file_wire, 12);
+
+/**
+ * @generated from message seamkv.ListCursorsResponse
+ */
+export type ListCursorsResponse = Message<"seamkv.ListCursorsResponse"> & {
+  /**
+   * @generated from field: repeated seamkv.Cursor cursors = 1;
+   */
+  cursors: Cursor[];
+};
+
+/**
+ * Describes the message seamkv.ListCursorsResponse.
+ * Use `create(ListCursorsResponseSchema)` to create a new message.
+ */
+export const ListCursorsResponseSchema: GenMessage<ListCursorsResponse> = /*@__PURE__*/
+  messageDesc(file_wire, 13);
+
+/**
+ * @generated from message seamkv.DropCursorRequest
+ */
+export type DropCursorRequest = Message<"seamkv.DropCursorRequest"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+};
+
+/**
+ * Describes the message seamkv.DropCursorRequest.
+ * Use `create(DropCursorRequestSchema)` to create a new message.
+ */
+export const DropCursorRequestSchema: GenMessage<DropCursorRequest> = /*@__PURE__*/
+  messageDesc(file_wire, 14);
+
+/**
+ * @generated from message seamkv.DropCursorResponse
+ */
+export type DropCursorResponse = Message<"seamkv.DropCursorResponse"> & {
+};
+
+/**
+ * Describes the message seamkv.DropCursorResponse.
+ * Use `create(DropCursorResponseSchema)` to create a new message.
+ */
+export const DropCursorResponseSchema: GenMessage<DropCursorResponse> = /*@__PURE__*/
+  messageDesc(file_wire, 15);
+
+/**
  * @generated from message seamkv.Comparison
  */
 export type Comparison = Message<"seamkv.Comparison"> & {
@@ -406,7 +582,7 @@ export type Comparison = Message<"seamkv.Comparison"> & {
  * Use `create(ComparisonSchema)` to create a new message.
  */
 export const ComparisonSchema: GenMessage<Comparison> = /*@__PURE__*/
-  messageDesc(file_wire, 9);
+  messageDesc(file_wire, 16);
 
 /**
  * @generated from enum seamkv.Comparison.Relation
@@ -437,7 +613,7 @@ export enum Comparison_Relation {
  * Describes the enum seamkv.Comparison.Relation.
  */
 export const Comparison_RelationSchema: GenEnum<Comparison_Relation> = /*@__PURE__*/
-  enumDesc(file_wire, 9, 0);
+  enumDesc(file_wire, 16, 0);
 
 /**
  * @generated from message seamkv.PutRequest
@@ -489,7 +665,7 @@ export type PutRequest = Message<"seamkv.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 10);
+  messageDesc(file_wire, 17);
 
 /**
  * @generated from message seamkv.DeleteRequest
@@ -531,7 +707,7 @@ export type DeleteRequest = Message<"seamkv.DeleteRequest"> & {
  * Use `create(DeleteRequestSchema)` to create a new message.
  */
 export const DeleteRequestSchema: GenMessage<DeleteRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 11);
+  messageDesc(file_wire, 18);
 
 /**
  * @generated from message seamkv.WriteResponse
@@ -558,7 +734,7 @@ export type WriteResponse = Message<"seamkv.WriteResponse"> & {
  * Use `create(WriteResponseSchema)` to create a new message.
  */
 export const WriteResponseSchema: GenMessage<WriteResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 12);
+  messageDesc(file_wire, 19);
 
 /**
  * @generated from message seamkv.AddRequest
@@ -605,7 +781,7 @@ export type AddRequest = Message<"seamkv.AddRequest"> & {
  * Use `create(AddRequestSchema)` to create a new message.
  */
 export const AddRequestSchema: GenMessage<AddRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 13);
+  messageDesc(file_wire, 20);
 
 /**
  * @generated from message seamkv.AddResponse
@@ -627,7 +803,7 @@ export type AddResponse = Message<"seamkv.AddResponse"> & {
  * Use `create(AddResponseSchema)` to create a new message.
  */
 export const AddResponseSchema: GenMessage<AddResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 14);
+  messageDesc(file_wire, 21);
 
 /**
  * @generated from message seamkv.TransferRequest
@@ -679,7 +855,7 @@ export type TransferRequest = Message<"seamkv.TransferRequest"> & {
  * Use `create(TransferRequestSchema)` to create a new message.
  */
 export const TransferRequestSchema: GenMessage<TransferRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 15);
+  messageDesc(file_wire, 22);
 
 /**
  * @generated from message seamkv.TransferResponse
@@ -696,7 +872,7 @@ export type TransferResponse = Message<"seamkv.TransferResponse"> & {
  * Use `create(TransferResponseSchema)` to create a new message.
  */
 export const TransferResponseSchema: GenMessage<TransferResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 16);
+  messageDesc(file_wire, 23);
 
 /**
  * @generated from message seamkv.Transaction
@@ -738,7 +914,7 @@ export type Transaction = Message<"seamkv.Transaction"> & {
  * Use `create(TransactionSchema)` to create a new message.
  */
 export const TransactionSchema: GenMessage<Transaction> = /*@__PURE__*/
-  messageDesc(file_wire, 17);
+  messageDesc(file_wire, 24);
 
 /**
  * @generated from message seamkv.Condition
@@ -775,7 +951,7 @@ export type Condition = Message<"seamkv.Condition"> & {
  * Use `create(ConditionSchema)` to create a new message.
  */
 export const ConditionSchema: GenMessage<Condition> = /*@__PURE__*/
-  messageDesc(file_wire, 18);
+  messageDesc(file_wire, 25);
 
 /**
  * @generated from message seamkv.Period
@@ -797,7 +973,7 @@ export type Period = Message<"seamkv.Period"> & {
  * Use `create(PeriodSchema)` to create a new message.
  */
 export const PeriodSchema: GenMessage<Period> = /*@__PURE__*/
-  messageDesc(file_wire, 19);
+  messageDesc(file_wire, 26);
 
 /**
  * @generated from message seamkv.Span
@@ -834,7 +1010,7 @@ export type Span = Message<"seamkv.Span"> & {
  * Use `create(SpanSchema)` to create a new message.
  */
 export const SpanSchema: GenMessage<Span> = /*@__PURE__*/
-  messageDesc(file_wire, 20);
+  messageDesc(file_wire, 27);
 
 /**
  * @generated from message seamkv.Operation
@@ -887,7 +1063,7 @@ export type Operation = Message<"seamkv.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_wire, 21);
+  messageDesc(file_wire, 28);
 
 /**
  * @generated from message seamkv.Operation.Get
@@ -909,7 +1085,7 @@ export type Operation_Get = Message<"seamkv.Operation.Get"> & {
  * Use `create(Operation_GetSchema)` to create a new message.
  */
 export const Operation_GetSchema: GenMessage<Operation_Get> = /*@__PURE__*/
-  messageDesc(file_wire, 21, 0);
+  messageDesc(file_wire, 28, 0);
 
 /**
  * @generated from message seamkv.Operation.Put
@@ -951,7 +1127,7 @@ export type Operation_Put = Message<"seamkv.Operation.Put"> & {
  * Use `create(Operation_PutSchema)` to create a new message.
  */
 export const Operation_PutSchema: GenMessage<Operation_Put> = /*@__PURE__*/
-  messageDesc(file_wire, 21, 1);
+  messageDesc(file_wire, 28, 1);
 
 /**
  * @generated from message seamkv.Operation.Field
@@ -992,7 +1168,7 @@ export type Operation_Field = Message<"seamkv.Operation.Field"> & {
  * Use `create(Operation_FieldSchema)` to create a new message.
  */
 export const Operation_FieldSchema: GenMessage<Operation_Field> = /*@__PURE__*/
-  messageDesc(file_wire, 21, 2);
+  messageDesc(file_wire, 28, 2);
 
 /**
  * @generated from message seamkv.Operation.Delete
@@ -1014,7 +1190,7 @@ export type Operation_Delete = Message<"seamkv.Operation.Delete"> & {
  * Use `create(Operation_DeleteSchema)` to create a new message.
  */
 export const Operation_DeleteSchema: GenMessage<Operation_Delete> = /*@__PURE__*/
-  messageDesc(file_wire, 21, 3);
+  messageDesc(file_wire, 28, 3);
 
 /**
  * @generated from message seamkv.Operation.Add
@@ -1061,7 +1237,7 @@ export type Operation_Add = Message<"seamkv.Operation.Add"> & {
  * Use `create(Operation_AddSchema)` to create a new message.
  */
 export const Operation_AddSchema: GenMessage<Operation_Add> = /*@__PURE__*/
-  messageDesc(file_wire, 21, 4);
+  messageDesc(file_wire, 28, 4);
 
 /**
  * @generated from message seamkv.Result
@@ -1093,7 +1269,7 @@ export type Result = Message<"seamkv.Result"> & {
  * Use `create(ResultSchema)` to create a new message.
  */
 export const ResultSchema: GenMessage<Result> = /*@__PURE__*/
-  messageDesc(file_wire, 22);
+  messageDesc(file_wire, 29);
 
 /**
  * @generated from message seamkv.CommitResponse
@@ -1125,7 +1301,7 @@ export type CommitResponse = Message<"seamkv.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 23);
+  messageDesc(file_wire, 30);
 
 /**
  * @generated from message seamkv.BatchCommitRequest
@@ -1142,7 +1318,7 @@ export type BatchCommitRequest = Message<"seamkv.BatchCommitRequest"> & {
  * Use `create(BatchCommitRequestSchema)` to create a new message.
  */
 export const BatchCommitRequestSchema: GenMessage<BatchCommitRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 24);
+  messageDesc(file_wire, 31);
 
 /**
  * @generated from message seamkv.BatchCommitResponse
@@ -1159,7 +1335,7 @@ export type BatchCommitResponse = Message<"seamkv.BatchCommitResponse"> & {
  * Use `create(BatchCommitResponseSchema)` to create a new message.
  */
 export const BatchCommitResponseSchema: GenMessage<BatchCommitResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 25);
+  messageDesc(file_wire, 32);
 
 /**
  * @generated from message seamkv.BatchCommitResponse.Outcome
@@ -1181,7 +1357,7 @@ export type BatchCommitResponse_Outcome = Message<"seamkv.BatchCommitResponse.Ou
  * Use `create(BatchCommitResponse_OutcomeSchema)` to create a new message.
  */
 export const BatchCommitResponse_OutcomeSchema: GenMessage<BatchCommitResponse_Outcome> = /*@__PURE__*/
-  messageDesc(file_wire, 25, 0);
+  messageDesc(file_wire, 32, 0);
 
 /**
  * @generated from message seamkv.RequestStatusRequest
@@ -1218,7 +1394,7 @@ export type RequestStatusRequest = Message<"seamkv.RequestStatusRequest"> & {
  * Use `create(RequestStatusRequestSchema)` to create a new message.
  */
 export const RequestStatusRequestSchema: GenMessage<RequestStatusRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 26);
+  messageDesc(file_wire, 33);
 
 /**
  * @generated from message seamkv.RequestStatusResponse
@@ -1240,7 +1416,7 @@ export type RequestStatusResponse = Message<"seamkv.RequestStatusResponse"> & {
  * Use `create(RequestStatusResponseSchema)` to create a new message.
  */
 export const RequestStatusResponseSchema: GenMessage<RequestStatusResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 27);
+  messageDesc(file_wire, 34);
 
 /**
  * @generated from enum seamkv.RequestStatusResponse.State
@@ -1276,7 +1452,7 @@ export enum RequestStatusResponse_State {
  * Describes the enum seamkv.RequestStatusResponse.State.
  */
 export const RequestStatusResponse_StateSchema: GenEnum<RequestStatusResponse_State> = /*@__PURE__*/
-  enumDesc(file_wire, 27, 0);
+  enumDesc(file_wire, 34, 0);
 
 /**
  * @generated from message seamkv.NowRequest
@@ -1289,7 +1465,7 @@ export type NowRequest = Message<"seamkv.NowRequest"> & {
  * Use `create(NowRequestSchema)` to create a new message.
  */
 export const NowRequestSchema: GenMessage<NowRequest> = /*@__PURE__*/
-  messageDesc(file_wire, 28);
+  messageDesc(file_wire, 35);
 
 /**
  * @generated from message seamkv.NowResponse
@@ -1306,7 +1482,7 @@ export type NowResponse = Message<"seamkv.NowResponse"> & {
  * Use `create(NowResponseSchema)` to create a new message.
  */
 export const NowResponseSchema: GenMessage<NowResponse> = /*@__PURE__*/
-  messageDesc(file_wire, 29);
+  messageDesc(file_wire, 36);
 
 /**
  * @generated from message seamkv.Error
@@ -1348,7 +1524,7 @@ export type Error = Message<"seamkv.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_wire, 30);
+  messageDesc(file_wire, 37);
 
 /**
  * @generated from enum seamkv.Error.Reason
@@ -1459,7 +1635,7 @@ export enum Error_Reason {
  * Describes the enum seamkv.Error.Reason.
  */
 export const Error_ReasonSchema: GenEnum<Error_Reason> = /*@__PURE__*/
-  enumDesc(file_wire, 30, 0);
+  enumDesc(file_wire, 37, 0);
 
 /**
  * @generated from message seamkv.Status
@@ -1476,7 +1652,7 @@ export type Status = Message<"seamkv.Status"> & {
  * Use `create(StatusSchema)` to create a new message.
  */
 export const StatusSchema: GenMessage<Status> = /*@__PURE__*/
-  messageDesc(file_wire, 31);
+  messageDesc(file_wire, 38);
 
 /**
  * @generated from message seamkv.Status.Detail
@@ -1498,7 +1674,7 @@ export type Status_Detail = Message<"seamkv.Status.Detail"> & {
  * Use `create(Status_DetailSchema)` to create a new message.
  */
 export const Status_DetailSchema: GenMessage<Status_Detail> = /*@__PURE__*/
-  messageDesc(file_wire, 31, 0);
+  messageDesc(file_wire, 38, 0);
 
 /**
  * @generated from message seamkv.EncodedBatch
@@ -1515,5 +1691,5 @@ export type EncodedBatch = Message<"seamkv.EncodedBatch"> & {
  * Use `create(EncodedBatchSchema)` to create a new message.
  */
 export const EncodedBatchSchema: GenMessage<EncodedBatch> = /*@__PURE__*/
-  messageDesc(file_wire, 32);
+  messageDesc(file_wire, 39);
 

@@ -178,6 +178,23 @@ test("a feed resumes at a saved position, and only in its own cluster", async ()
   await assert.rejects(seam.watch({ prefix: k(""), position: foreign }).next(), { name: "InvalidError", reason: "OTHER_CLUSTER" });
 });
 
+test("a cursor says where a feed begins", async () => {
+  const k = space();
+  const name = k("reader");
+  const made = await seam.createCursor(name, { prefix: k(""), ttlSeconds: 600 });
+  await seam.put(k("a"), "1");
+  for await (const { changes, position } of seam.watch({ cursor: name })) {
+    if (changes.length > 0) {
+      assert.deepEqual([changes[0].item.key, changes[0].archived], [k("a"), false]);
+      assert.ok((await seam.advanceCursor(name, position)).expires > made.expires);
+      break;
+    }
+  }
+  assert.ok((await seam.listCursors()).some((cursor) => cursor.name === name));
+  await seam.dropCursor(name);
+  await assert.rejects(seam.watch({ cursor: name }).next(), { reason: "NOT_FOUND" });
+});
+
 test("a certificate for a prefix needs no request IDs of the caller's, and a reader's cannot write", async () => {
   const k = space();
   const [writer, reader] = [withCertificate("--prefix", k("")), withCertificate("--role", "reader")];

@@ -68,6 +68,8 @@ type Range interface {
 
 	// FrozenRight returns the Commit of a merge, if this store's right range is durably frozen for it.
 	FrozenRight(*wire.Attempt) *wire.Commit
+	// ThresholdOf returns the GC threshold of this store's replica of another range, or 0.
+	ThresholdOf(rangeID uint64) int64
 	// HasCommitted reports whether this store's replica of another range has
 	// applied an entry of its own.
 	HasCommitted(rangeID uint64) bool

@@ -9,8 +9,11 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/kv/eval"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -19,10 +22,12 @@ type fake struct {
 	Group
 	Replicator
 	Range
-	now         time.Duration
-	state       rangestate.State
-	rightFrozen bool
-	proposed    []*wire.Change
+	now            time.Duration
+	state          rangestate.State
+	rightFrozen    bool
+	data           eval.State
+	rightThreshold int64
+	proposed       []*wire.Change
 }
 
 func (f *fake) Now() time.Duration                    { return f.now }
@@ -57,8 +62,11 @@ func (f *fake) FrozenRight(*wire.Attempt) *wire.Commit {
 	if !f.rightFrozen {
 		return nil
 	}
-	return &wire.Commit{}
+	return &wire.Commit{Right: &seampb.Descriptor{Id: 2, Start: []byte("g")}}
 }
+
+func (f *fake) Data() *eval.State        { return &f.data }
+func (f *fake) ThresholdOf(uint64) int64 { return f.rightThreshold }
 
 func TestMergeIsDecidedOnceAndOnlyByAMajority(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -90,6 +98,29 @@ func TestMergeIsDecidedOnceAndOnlyByAMajority(t *testing.T) {
 		}
 		if len(f.proposed) != 1 || (f.proposed[0].Commit != nil) != c.commits || (f.proposed[0].Abort != nil) == c.commits {
 			t.Errorf("frozen %s: it proposed %v", name, f.proposed)
+		}
+	}
+}
+
+// The horizon is at 20, and a cursor at 10 has one half's keys.
+func TestMergeKeepsToTheGCLimit(t *testing.T) {
+	for _, c := range []struct {
+		left, right int64
+		cursor      string
+		commits     bool
+	}{{5, 15, "a", false}, {15, 5, "z", false}, {5, 10, "a", true}, {5, 15, "z", true}, {5, 25, "z", false}, {25, 25, "a", true}} {
+		attempt := &wire.Attempt{Left: 1, Index: 1, Right: 2}
+		f := &fake{now: time.Second, rightFrozen: true, data: eval.State{GCThreshold: c.left}, rightThreshold: c.right, state: rangestate.State{RangeState: &wire.RangeState{
+			Range: &seampb.Descriptor{Id: 1, End: []byte("g"), Members: []*seampb.Member{{Store: 1}, {Store: 2}, {Store: 3}}},
+			Merge: &wire.OpenMerge{Attempt: attempt},
+		}}}
+		env := &storeenv.Env{Store: 1, Directory: directory.New(), Peers: peers.NewTable(1, 1, 1, new(withRequestIDs)), Cluster: func() *placement.Cluster { return placement.NewCluster(nil) }}
+		env.SetSettings(new(settings.Default()))
+		env.System.Copy.Store(&system.Copy{Horizon: 20, Cursors: system.Cursors{{Start: []byte(c.cursor), End: []byte(c.cursor + "0"), Timestamp: 10}}})
+		ctl := New(Config{Env: env, Pacing: NewPacing(env.Settings(), 0), Host: f, Clock: new(storeenv.NewAlarm(f, nil)), Group: f, Replicator: f, Tally: f, Range: f, Meter: &Meter{}})
+		ctl.Step(&wire.Control{Origin: 2, Frozen: attempt})
+		if len(f.proposed) != 1 || (f.proposed[0].Commit != nil) != c.commits || (f.proposed[0].Abort != nil) == c.commits {
+			t.Errorf("%+v: it proposed %v", c, f.proposed)
 		}
 	}
 }

@@ -245,6 +245,9 @@ func (ctl *Controller) takeMergeAnswer(answer *wire.MergeTerms) {
 		ctl.engage(right.Id, align)
 		ctl.askIn(askSoon)
 		ctl.ReconcileNow()
+	case ctl.mergeLosesHistory(right): // usually the store's copy of the horizon is only a poll behind
+		ctl.env.System.HorizonWanted.Store(true)
+		ctl.askIn(partnerTimeout / 2)
 	case ctl.state().Steady() && !ctl.changing() && (answer.ByHand || ctl.pacing.merges.AllowN(ctl.paceTime(), 1)):
 		t.until, t.byHandUntil, t.invitedUntil, t.askAt = 0, 0, 0, 0
 		ctl.moves.settledAt = ctl.clock.Now() + unsettledFor
@@ -266,6 +269,8 @@ func (ctl *Controller) MergeStatus() string {
 		return whyRestoring
 	case ctl.env.Policies().CutAt(ctl.desc().End):
 		return "ends at the bound of a policy"
+	case ctl.env.Cursors().CutAt(ctl.desc().End):
+		return "ends at the bound of a cursor"
 	case ctl.engagedTo() != 0:
 		return fmt.Sprintf("preparing to merge with range %d", t.partner)
 	case ctl.unwilling() != "":

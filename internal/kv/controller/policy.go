@@ -25,14 +25,19 @@ func (ctl *Controller) takePolicy() bool {
 	return true
 }
 
-// cuts returns the keys inside the range at which a policy begins or ends.
-func (ctl *Controller) cuts() [][]byte { return ctl.env.Policies().Cuts(ctl.desc().Span()) }
+// cuts returns the keys inside the range at which a policy or a cursor begins or ends.
+func (ctl *Controller) cuts() [][]byte {
+	span := ctl.desc().Span()
+	return append(ctl.env.Policies().Cuts(span), ctl.env.Cursors().Cuts(span)...)
+}
 
 // keptApart says why the policies keep two neighbors from merging, or "". It is said of the right one.
 func (ctl *Controller) keptApart(left, right *seampb.Descriptor) string {
 	switch {
 	case ctl.env.Policies().CutAt(right.Start):
 		return "begins at the bound of a policy"
+	case ctl.env.Cursors().CutAt(right.Start):
+		return "begins at the bound of a cursor"
 	case left.Wanted() != right.Wanted():
 		return fmt.Sprintf("has %d replicas, and this range %d", right.Wanted(), left.Wanted())
 	case left.LeaderZone != right.LeaderZone:

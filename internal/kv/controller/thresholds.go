@@ -36,17 +36,23 @@ func (ctl *Controller) worthRaising(history int64) bool {
 // raiseThresholds reports whether it proposed to.
 func (ctl *Controller) raiseThresholds() bool {
 	h, aged := ctl.requestThresholds(), ctl.env.Peers.Expired(HistoryKept(ctl.env.Settings()))
-	switch history := min(aged, ctl.env.GCLimit()); {
+	switch history := min(aged, ctl.env.GCLimit(ctl.desc().Span())); {
 	case ctl.worthRaising(history):
 		h = cmp.Or(h, &wire.Thresholds{})
 		h.History = history
-	case ctl.worthRaising(aged):
+	case ctl.worthRaising(min(aged, ctl.env.Cursors().Limit(ctl.desc().Span()))):
 		ctl.env.System.HorizonWanted.Store(true)
 	}
 	if h != nil {
 		ctl.propose(&wire.Change{Thresholds: h})
 	}
 	return h != nil
+}
+
+// mergeLosesHistory reports whether the range of the two that has collected less would pass its GC limit, by taking the other's threshold (R38).
+func (ctl *Controller) mergeLosesHistory(right *seampb.Descriptor) bool {
+	own, theirs := ctl.data().GCThreshold, ctl.replica.ThresholdOf(right.GetId())
+	return own < theirs && theirs > ctl.env.GCLimit(ctl.desc().Span()) || theirs < own && own > ctl.env.GCLimit(right.Span())
 }
 
 // A request ID is forgotten once it is request.keep old. Its timestamp cannot say

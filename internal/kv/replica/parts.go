@@ -47,6 +47,13 @@ func (c forController) FrozenRight(a *wire.Attempt) *wire.Commit {
 	return nil
 }
 
+func (c forController) ThresholdOf(rangeID uint64) int64 {
+	if other := c.r.host.Local(rangeID); other != nil {
+		return other.View().GCThreshold
+	}
+	return 0
+}
+
 func (c forController) HasCommitted(rangeID uint64) bool {
 	other := c.r.host.Local(rangeID)
 	return other != nil && other.View().Applied() > rangestate.Origin.Index

@@ -20,13 +20,13 @@ type System struct {
 	PollBegan atomic.Int64
 }
 
-// GCLimit is the latest that a GC threshold may be (R38).
-func (e *Env) GCLimit() int64 {
+// GCLimit is the latest that the GC threshold of a span may be (R38).
+func (e *Env) GCLimit(span keys.Span) int64 {
 	c := e.System.Copy.Load()
 	if c == nil {
 		return math.MaxInt64
 	}
-	return max(c.GCLimit(), e.Peers.Expired(system.Unpinnable))
+	return max(min(c.GCLimit(), c.Cursors.Limit(span)), e.Peers.Expired(system.Unpinnable))
 }
 
 // SystemStale reports whether the settings or the pins may have changed some time ago, unknown to the store.
@@ -36,9 +36,17 @@ func (e *Env) SystemStale() bool {
 }
 
 // MayBePinned reports whether a read that is older than history.keep must be served all the same.
-func (e *Env) MayBePinned(at int64) bool {
+func (e *Env) MayBePinned(span keys.Span, at int64) bool {
 	c := e.System.Copy.Load()
-	return c != nil && c.Spares(at, c.Fresh(e.Peers.Time())) && at >= e.Peers.Ago(system.Unpinnable)
+	return c != nil && (c.Spares(at, c.Fresh(e.Peers.Time())) || at >= c.Cursors.Limit(span)) && at >= e.Peers.Ago(system.Unpinnable)
+}
+
+// Cursors returns those that the store last heard of.
+func (e *Env) Cursors() system.Cursors {
+	if c := e.System.Copy.Load(); c != nil {
+		return c.Cursors
+	}
+	return nil
 }
 
 // Policies returns those that the store last heard of.

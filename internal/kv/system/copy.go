@@ -39,6 +39,7 @@ type Copy struct {
 	Settings []string
 	Policies Policies
 	Pins     []*seampb.Pin
+	Cursors  Cursors
 	Horizon  int64
 	Backups  []*seampb.BackupJob
 	// Compacted is the revision before which the etcd API serves no history.
@@ -67,7 +68,7 @@ func Decode(r Records) (*Copy, error) {
 	}
 	compacted, _ := binary.Varint(r.Get(CompactedKey))
 	return &Copy{
-		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Horizon: pins.Horizon, Backups: backups.Jobs,
+		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Cursors: pins.Cursors, Horizon: pins.Horizon, Backups: backups.Jobs,
 		Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
 	}, nil
 }

@@ -59,10 +59,10 @@ func (m model) next(r rules) (states []model) {
 
 func TestModelOfPinsWithMerges(t *testing.T) {
 	for r, safe := range map[rules]bool{
-		{checkAtCreation: true}:              true, // as built
+		{checkAtCreation: true}:              true,
 		{}:                                   false,
 		{spans: true, checkAtCreation: true}: false,
-		{spans: true, checkAtCreation: true, checkAtMerge: true}: true,
+		{spans: true, checkAtCreation: true, checkAtMerge: true}: true, // as built
 	} {
 		seen, broken := map[model]bool{{}: true}, 0
 		for queue := []model{{}}; len(queue) > 0; queue = queue[1:] {

@@ -13,13 +13,13 @@ import (
 )
 
 // No GC threshold passes the GC limit, which is the earliest of the horizon and the pins. A pin is created only at or after
-// the GC limit, so the GC limit never falls, and a copy of any age is safe to collect by (R38). A pin covers every key, so a
-// merge, which takes the later of two thresholds, needs no rule of its own (journal/decisions/pins.md).
+// the GC limit, so the GC limit never falls, and a copy of any age is safe to collect by (R38).
+// A pin covers every key (journal/decisions/pins.md). A cursor lowers the limit of one span.
 const (
 	// MaxPinAge is how long after its timestamp a pin may last.
 	MaxPinAge = 24 * time.Hour
-	// Unpinnable is the age at which history goes whatever a copy says, as no pin can need it.
-	Unpinnable = MaxPinAge + time.Hour
+	// Unpinnable is the age at which history goes whatever a copy says, as no pin or cursor can need it.
+	Unpinnable = MaxCursorAge + time.Hour
 	// MaxPins keeps the record small, since every poll brings it.
 	MaxPins = 64
 	// PinDelay is how long after its timestamp a pin may commit unannounced. The creator of
@@ -52,7 +52,7 @@ func (c *Copy) Spares(at int64, fresh bool) bool {
 }
 
 func (c *Copy) withPins(pins []*seampb.Pin, horizon int64) *seampb.SystemUpdate_Put {
-	return c.Records.Replace(PinsKey, wire.Encode(&seampb.Pins{Pins: pins, Horizon: horizon}))
+	return c.Records.Replace(PinsKey, wire.Encode(&seampb.Pins{Pins: pins, Horizon: horizon, Cursors: c.Cursors}))
 }
 
 // Pin returns nil if no pin has the name.
@@ -86,14 +86,16 @@ func (c *Copy) DropPin(name string) (*seampb.SystemUpdate_Put, error) {
 	return c.withPins(slices.DeleteFunc(slices.Clone(c.Pins), func(p *seampb.Pin) bool { return p.Name == name }), c.Horizon), nil
 }
 
-// Upkeep returns the update that raises the horizon and ends the pins whose time is up, or nil if it would do neither.
+// Upkeep returns the update that raises the horizon and ends the pins and cursors whose time is up, or nil if it would do neither.
 // expired returns a time that is at least so long ago.
 func (c *Copy) Upkeep(horizon int64, expired func(time.Duration) int64) *seampb.SystemUpdate {
 	left := slices.DeleteFunc(slices.Clone(c.Pins), func(p *seampb.Pin) bool { return expired(time.Duration(p.Expires-p.Created)) >= p.Created })
-	if len(left) == len(c.Pins) && horizon <= c.Horizon {
+	next := *c
+	next.Cursors = slices.DeleteFunc(slices.Clone(c.Cursors), func(cursor *seampb.Cursor) bool { return expired(time.Duration(cursor.Ttl)) >= cursor.Timestamp })
+	if len(left) == len(c.Pins) && len(next.Cursors) == len(c.Cursors) && horizon <= c.Horizon {
 		return nil
 	}
-	return &seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{c.withPins(left, max(horizon, c.Horizon))}}
+	return &seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{next.withPins(left, max(horizon, c.Horizon))}}
 }
 
 // AnnounceAfter is how long the creator of a pin that has committed by now must wait, before every node will serve it.

@@ -60,6 +60,8 @@ var reasons = []struct {
 	{client.ErrNotCounter, apipb.Error_NOT_A_COUNTER},
 	{client.ErrRequestIDReused, apipb.Error_REQUEST_ID_REUSED},
 	{client.ErrOtherCluster, apipb.Error_OTHER_CLUSTER},
+	{client.ErrNoCursor, apipb.Error_NOT_FOUND},
+	{client.ErrCursorDenied, apipb.Error_PERMISSION_DENIED},
 	{client.ErrInvalid, apipb.Error_INVALID},
 	{client.ErrTooOld, apipb.Error_TIMESTAMP_TOO_OLD},
 	{client.ErrFuture, apipb.Error_TIMESTAMP_IN_FUTURE},

@@ -27,9 +27,11 @@ var marshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProt
 // queries has the requests that come as a query, by their paths.
 var queries = map[string]proto.Message{
 	"/v1/get": new(apipb.GetRequest), "/v1/scan": new(apipb.ScanRequest), "/v1/request-status": new(apipb.RequestStatusRequest),
+	watchPath: new(apipb.WatchRequest),
 }
 
 type handler struct {
+	service *service
 	gateway *runtime.ServeMux
 	seat    func(*http.Request) (context.Context, error)
 	// origins keeps a web page from using the certificate that a browser has for the console.
@@ -57,8 +59,9 @@ func Handler(c *client.Client, seat func(*http.Request) (context.Context, error)
 			writeFailure(w, code, fail(apipb.Error_INVALID, "there is no %s %s; /v1/openapi.json lists the calls", r.Method, r.URL.Path))
 		}),
 	)
-	return &handler{gateway: gateway, seat: seat}, errors.Join(
-		apipb.RegisterSeamHandlerServer(context.Background(), gateway, &service{c: c}),
+	s := &service{c: c}
+	return &handler{service: s, gateway: gateway, seat: seat}, errors.Join(
+		apipb.RegisterSeamHandlerServer(context.Background(), gateway, s),
 		gateway.HandlePath(http.MethodGet, "/v1/openapi.json", func(w http.ResponseWriter, _ *http.Request, _ map[string]string) {
 			w.Header().Set("Content-Type", "application/json")
 			w.Write(apipb.OpenAPI)
@@ -91,6 +94,8 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	defer held.release()
 	if err := checkQuery(r.URL); err != nil {
 		return err
+	} else if r.URL.Path == watchPath && r.Method == http.MethodGet {
+		return h.service.serveWatch(ctx, w, r)
 	}
 	r = r.WithContext(context.WithValue(ctx, bodyKey{}, held))
 	if err := loadBody(r, held); err != nil {

@@ -20,10 +20,27 @@ const (
 )
 
 func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) error {
-	ctx, cancel := context.WithCancel(stream.Context())
+	return s.watch(stream.Context(), r, func(resp *apipb.WatchResponse) error { return sendCounted(stream, resp) })
+}
+
+func (s *service) watch(ctx context.Context, r *apipb.WatchRequest, send func(*apipb.WatchResponse) error) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p := forReading(ctx)
-	span := p.span(&apipb.Span{Start: r.Start, StartBytes: r.StartBytes, End: r.End, EndBytes: r.EndBytes, Prefix: r.Prefix})
+	p, options := forReading(ctx), client.WatchOptions{Position: r.GetPosition(), After: r.GetAfter(), Previous: r.ReturnPrevious}
+	asked := &apipb.Span{Start: r.Start, StartBytes: r.StartBytes, End: r.End, EndBytes: r.EndBytes, Prefix: r.Prefix}
+	if r.Cursor != nil {
+		if asked.SizeVT() > 0 {
+			return invalid(`a cursor has its own span, so leave out "prefix", "start" and "end"`)
+		}
+		cursor, err := s.c.Cursor(ctx, *r.Cursor)
+		if err != nil {
+			return failureOf(err)
+		}
+		if asked.StartBytes, asked.EndBytes = cursor.Start, cursor.End; r.After == nil && r.Position == nil {
+			options.Position = cursor.Position
+		}
+	}
+	span := p.span(asked)
 	if r.After != nil && *r.After <= 0 { // or a caller that had saved a checkpoint of 0 would skip to now
 		p.refuse(`"after" must be a timestamp`)
 	} else if r.Position != nil && *r.Position == "" {
@@ -36,7 +53,6 @@ func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) er
 	}
 	stalled := time.AfterFunc(watchPatience, cancel)
 	defer stalled.Stop()
-	options := client.WatchOptions{Position: r.GetPosition(), After: r.GetAfter(), Previous: r.ReturnPrevious}
 	for batch, err := range s.c.Watch(ctx, span.Start, span.End, options) {
 		if !stalled.Stop() {
 			return fail(apipb.Error_UNAVAILABLE, "this node cannot reach some range of the span; resume from the last position")
@@ -45,7 +61,7 @@ func (s *service) Watch(r *apipb.WatchRequest, stream apipb.Seam_WatchServer) er
 		}
 		for resp := range responsesOf(batch) {
 			resp.Position = client.PositionAt(s.c, resp.Checkpoint)
-			if err := sendCounted(stream, resp); err != nil {
+			if err := send(resp); err != nil {
 				return err
 			}
 		}

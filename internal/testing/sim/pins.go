@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // FirstPinSeed and the billion seeds after it have pins on history, and settings that change.
 const FirstPinSeed = 14_000_000_000
+
+// FirstCursorSeed begins the second half of those, whose pins are cursors on spans.
+const FirstCursorSeed = FirstPinSeed + 500_000_000
 
 const (
 	pinnedReads = "reads at a pin"
@@ -49,10 +53,12 @@ type pinner struct {
 	// live pins are known to have been created, and nothing has begun to end them. announced ones have been given to readers.
 	live, announced []*seampb.Pin
 	made            int
+	// spans has those of the pins that are cursors.
+	spans map[*seampb.Pin]keys.Span
 }
 
 func (w *workload) startPins() {
-	p := &pinner{workload: w}
+	p := &pinner{workload: w, spans: map[*seampb.Pin]keys.Span{}}
 	w.repeat(1500*time.Millisecond, func() { p.change(pick(w.c, p.create, p.changeKeep)) })
 	w.repeat(2*w.reads, p.read)
 	w.repeat(100*time.Millisecond, p.checkThresholds)
@@ -87,12 +93,18 @@ func (p *pinner) create(state *system.Copy) {
 	lasts := c.between(5*time.Second, 25*time.Second)
 	pin.Expires = now + int64(lasts+2*time.Second) // clocks differ
 	put, err := state.AddPin(pin)
+	if c.config.Seed/1e8 >= FirstCursorSeed/1e8 && c.config.Seed/1e9 == FirstPinSeed/1e9 {
+		cursor := &seampb.Cursor{Name: pin.Name, Timestamp: pin.Timestamp, Ttl: pin.Expires - pin.Timestamp}
+		cursor.Start, cursor.End = p.span()
+		p.spans[pin] = cursor.Span()
+		put, err = state.PutCursor(cursor)
+	}
 	if err != nil {
 		return
 	}
 	endsAt := c.now + lasts
 	p.update(put, func(after *system.Copy) {
-		if after.Pin(pin.Name) == nil || c.now >= endsAt {
+		if after.Pin(pin.Name) == nil && after.Cursors.Named(pin.Name) == nil || c.now >= endsAt {
 			return
 		}
 		p.live = append(p.live, pin)
@@ -108,6 +120,8 @@ func (p *pinner) end(pin *seampb.Pin) {
 		p.change(func(state *system.Copy) {
 			if put, err := state.DropPin(pin.Name); err == nil {
 				p.update(put, nil)
+			} else if state.Cursors.Named(pin.Name) != nil {
+				p.update(state.DropCursor(pin.Name), nil)
 			}
 		})
 	}
@@ -121,7 +135,11 @@ func (p *pinner) read() {
 	}
 	pin := pick(p.c, p.announced...)
 	read := &seampb.Read{Mode: seampb.Read_AT, Shape: seampb.Read_SCAN, Timestamp: pin.Timestamp}
-	read.Key, read.End = p.span()
+	if span, isCursor := p.spans[pin]; isCursor {
+		read.Key, read.End = span.Start, span.End
+	} else {
+		read.Key, read.End = p.span()
+	}
 	p.c.Do(&seampb.Request{Read: read}, p.drawTimeout(), func(r *seampb.Response) {
 		if r.Error == nil {
 			p.c.counts.note(pinnedReads)
@@ -135,7 +153,9 @@ func (p *pinner) checkThresholds() {
 	for _, n := range p.c.running() {
 		for _, info := range n.Store().Replicas() {
 			for _, pin := range p.live {
-				if info.GcThreshold > pin.Timestamp {
+				if info.GetRoute().GetRange() != nil && p.spans[pin].Intersect(info.Route.Range.Span()).Empty() {
+					continue
+				} else if info.GcThreshold > pin.Timestamp {
 					p.c.Failf("%s has collected range %d up to %d, past the pin %v", n.Name, info.Route.Range.Id, info.GcThreshold, pin)
 				} else if info.GcThreshold == pin.Timestamp {
 					p.c.counts.note(pinsReached)

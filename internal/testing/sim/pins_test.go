@@ -10,12 +10,15 @@ import (
 	"github.com/seamkv/seam/internal/kv/system"
 )
 
-func TestStormsWithPins(t *testing.T) {
+func TestStormsWithPins(t *testing.T)    { stormsWithPins(t, FirstPinSeed) }
+func TestStormsWithCursors(t *testing.T) { stormsWithPins(t, FirstCursorSeed) }
+
+func stormsWithPins(t *testing.T, first uint64) {
 	t.Parallel()
-	total := runSeeds(t, slices.Collect(Seeds(FirstPinSeed, 4)), false)
+	total := runSeeds(t, slices.Collect(Seeds(first, 4)), false)
 	// Collection runs into a pin in about one seed of five, and any change to the code changes which.
 	for next := uint64(4); next < 48 && total.Stores[pinsReached] == 0 && !t.Failed(); next += 4 {
-		total.Add(runSeeds(t, slices.Collect(Seeds(FirstPinSeed+next, 4)), false))
+		total.Add(runSeeds(t, slices.Collect(Seeds(first+next, 4)), false))
 	}
 	if t.Log(total); (total.Stores[pinnedReads] == 0 || total.Stores[pinsReached] == 0) && !t.Failed() {
 		t.Error("no pin was read at, or none held collection back")

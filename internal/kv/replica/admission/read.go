@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
@@ -125,7 +126,7 @@ func (r *Reader) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb.
 		wait = confirmedWait
 	}
 	switch at := read.Timestamp; {
-	case read.Oldest() < v.GCThreshold, !read.Confirmed && at < min(v.Closed(), now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(at):
+	case read.Oldest() < v.GCThreshold, !read.Confirmed && at < min(v.Closed(), now-int64(keep)) && at < r.env.Peers.Ago(keep) && !r.env.MayBePinned(spanRead(read), at):
 		return seampb.Error_TOO_OLD, "the timestamp is older than the kept history"
 	case at > max(v.Closed(), now) && r.env.Peers.Future(at-wait):
 		return seampb.Error_FUTURE, "the timestamp is ahead of the clock"
@@ -244,3 +245,10 @@ func (g *Reading) Finish() error {
 
 // Discard takes the place of Finish for a slow read that will not be answered.
 func (g *Reading) Discard() { g.pinned.Close() }
+
+func spanRead(read *seampb.Read) keys.Span {
+	if read.Shape == seampb.Read_GET {
+		return keys.Only(read.Key)
+	}
+	return keys.Span{Start: read.Key, End: read.End}
+}

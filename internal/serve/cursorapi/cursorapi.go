@@ -1,0 +1,242 @@
+// Package cursorapi answers the calls about cursors. Package system has their rules.
+package cursorapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/serve/systemapi"
+)
+
+const (
+	defaultTTL        = 48 * time.Hour
+	maxName, maxBound = 128, 256
+	// holderBytes is the share of a certificate that is not an admin's.
+	holderBytes = system.MaxCursorBytes / 3
+	// Each change rewrites the record of the pins, and whoever else changes that must try again. So a node makes few.
+	changesPerSecond, changesAtOnce = 20, 100
+	// A checkpoint may be so far ahead of the node's clock.
+	ahead = 5 * time.Second
+	// beginWithin bounds the wait for the ranges of a new cursor.
+	beginWithin = 8 * time.Second
+)
+
+// Config is what a Service works with.
+type Config struct {
+	System  *systemapi.Service
+	Cluster *client.Client
+	// Store fails unless the store is running, and in a cluster.
+	Store     func() (systemapi.Store, error)
+	ClusterID func() string
+	Version   func() version.Version
+}
+
+// Service takes calls whose contexts have a certs.Grant. It is safe for concurrent use.
+type Service struct {
+	seampb.UnimplementedCursorsServer
+	cfg  Config
+	pace *rate.Limiter
+}
+
+// New returns a service.
+func New(cfg Config) *Service {
+	return &Service{cfg: cfg, pace: rate.NewLimiter(changesPerSecond, changesAtOnce)}
+}
+
+// Do answers one call.
+func (s *Service) Do(ctx context.Context, req *seampb.CursorRequest) (*seampb.CursorResponse, error) {
+	grant := certs.GrantIn(ctx)
+	st, err := s.cfg.Store()
+	if err = cmp.Or(err, grant.AwaitJudgment(ctx)); err != nil {
+		return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
+	} else if own := s.cfg.ClusterID(); own != req.Cluster {
+		return nil, status.Errorf(codes.Unavailable, "the node is in cluster %s, not %.64s", own, req.Cluster)
+	}
+	c, asked := call{s, st, grant}, req.Cursor
+	if req.Kind == seampb.CursorRequest_LIST {
+		all, err := s.cfg.System.Read(ctx, system.PinsKey)
+		if err != nil {
+			return nil, err
+		}
+		return &seampb.CursorResponse{Cursors: slices.DeleteFunc(all.Cursors, func(cursor *seampb.Cursor) bool { return c.mayRead(cursor) != nil })}, nil
+	}
+	do := map[seampb.CursorRequest_Kind]func(context.Context, *seampb.Cursor) (*seampb.Cursor, error){
+		seampb.CursorRequest_GET: c.get, seampb.CursorRequest_CREATE: c.create, seampb.CursorRequest_ADVANCE: c.advance, seampb.CursorRequest_DROP: c.drop,
+	}[req.Kind]
+	if do == nil {
+		return nil, status.Error(codes.InvalidArgument, "the call is of an unknown kind")
+	} else if name := asked.GetName(); name == "" || len(name) > maxName || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) || r == unicode.ReplacementChar }) {
+		return nil, status.Errorf(codes.InvalidArgument, "a cursor's name is 1 to %d bytes of printable text", maxName)
+	}
+	cursor, err := do(ctx, asked)
+	if err != nil {
+		return nil, status.Errorf(status.Code(err), "cursor %q: %s", asked.Name, status.Convert(err).Message())
+	}
+	return &seampb.CursorResponse{Cursors: []*seampb.Cursor{cursor}}, nil
+}
+
+type call struct {
+	*Service
+	store systemapi.Store
+	grant *certs.Grant
+}
+
+var errNoCursor = status.Error(codes.NotFound, "it may have been dropped, or have expired")
+
+func (c call) mayRead(cursor *seampb.Cursor) error {
+	if cursor == nil {
+		return errNoCursor
+	} else if err := c.grant.Allows(cursor.Span(), false); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return nil
+}
+
+// mayChange keeps one reader from giving up the history that another needs.
+func (c call) mayChange(cursor *seampb.Cursor) error {
+	if err := c.mayRead(cursor); err != nil || cursor.By == c.grant.Name || c.grant.Role == certs.Admin {
+		return err
+	}
+	return status.Errorf(codes.PermissionDenied, "it belongs to the certificate of %q, and only that or an admin's may change it", cursor.By)
+}
+
+func (c call) get(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor, error) {
+	all, err := c.cfg.System.Read(ctx, system.PinsKey)
+	if err != nil {
+		return nil, err
+	}
+	cursor := all.Cursors.Named(asked.Name)
+	return cursor, c.mayRead(cursor)
+}
+
+// change makes a cursor what next says, given what it is. Either may be nil. next is called until they are equal.
+func (c call) change(ctx context.Context, name string, next func(old *seampb.Cursor, all system.Cursors) (*seampb.Cursor, error)) (cursor *seampb.Cursor, _ error) {
+	if c.pace.Wait(ctx) != nil {
+		return nil, status.Error(codes.Unavailable, "cursors are being changed too often; advance each only every few seconds")
+	}
+	err := c.cfg.System.Update(ctx, func(now *system.Copy) (_ []*seampb.SystemUpdate_Put, err error) {
+		old := now.Cursors.Named(name)
+		if cursor, err = next(old, now.Cursors); err != nil || cursor.EqualVT(old) {
+			return nil, err
+		} else if cursor == nil {
+			return []*seampb.SystemUpdate_Put{now.DropCursor(name)}, nil
+		}
+		put, err := now.PutCursor(cursor)
+		if errors.Is(err, system.ErrCollected) { // the call was held up
+			return nil, status.Error(codes.Unavailable, err.Error())
+		} else if err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
+		return []*seampb.SystemUpdate_Put{put}, nil
+	})
+	return cursor, err
+}
+
+func (c call) create(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor, error) {
+	switch ttl := time.Duration(asked.Ttl); {
+	case ttl != 0 && (ttl < time.Second || ttl > system.MaxCursorAge):
+		return nil, status.Errorf(codes.InvalidArgument, "its ttl may be from 1s to %.0fh, not %v", system.MaxCursorAge.Hours(), ttl)
+	case asked.Span().Empty() || max(len(asked.Start), len(asked.End)) > maxBound:
+		return nil, status.Errorf(codes.InvalidArgument, "its span must have keys, and bounds of at most %d bytes", maxBound)
+	case c.mayRead(asked) != nil:
+		return nil, c.mayRead(asked)
+	case c.cfg.Version() < version.Four:
+		return nil, status.Error(codes.FailedPrecondition, `an earlier release would not keep its history, so finish the upgrade with "seam upgrade"`)
+	}
+	begins, err := c.begin(ctx, asked)
+	if err != nil {
+		return nil, err
+	}
+	cursor, err := c.change(ctx, asked.Name, func(old *seampb.Cursor, all system.Cursors) (*seampb.Cursor, error) {
+		if old == nil {
+			made := &seampb.Cursor{Name: asked.Name, Start: asked.Start, End: asked.End, Timestamp: begins, Created: begins, Ttl: cmp.Or(asked.Ttl, int64(defaultTTL)), By: c.grant.Name}
+			own := slices.DeleteFunc(append(slices.Clone(all), made), func(other *seampb.Cursor) bool { return other.By != made.By })
+			if own.Bytes() > holderBytes && c.grant.Role != certs.Admin {
+				return nil, status.Errorf(codes.FailedPrecondition, "the cursors of %q would take more than %d KiB: drop some", made.By, holderBytes>>10)
+			}
+			return made, nil
+		} else if err := c.mayChange(old); err != nil {
+			return nil, err
+		} else if !bytes.Equal(old.Start, asked.Start) || !bytes.Equal(old.End, asked.End) {
+			return nil, status.Error(codes.InvalidArgument, "it exists, and has other keys")
+		}
+		kept := old.CloneVT()
+		kept.Ttl = cmp.Or(asked.Ttl, old.Ttl)
+		return kept, nil
+	})
+	if err != nil || cursor.Timestamp != begins {
+		return cursor, err
+	}
+	c.cfg.System.Poll(ctx)
+	now, sure := c.store.Time()
+	if !sure {
+		now = math.MaxInt64
+	}
+	if !sleep.For(ctx, system.AnnounceAfter(&seampb.Pin{Timestamp: begins}, now, c.store.Nodes())) {
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	return cursor, nil
+}
+
+// begin returns a timestamp that follows every acknowledged write to a span, and that every later one follows.
+func (c call) begin(ctx context.Context, asked *seampb.Cursor) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, beginWithin)
+	defer cancel()
+	var first client.ChangeBatch
+	var err error
+	for first, err = range c.cfg.Cluster.Watch(ctx, asked.Start, asked.End, client.WatchOptions{}) {
+		break
+	}
+	if err != nil {
+		return 0, status.Errorf(codes.Unavailable, "every range of its span must answer: %v", err)
+	}
+	return first.Checkpoint, nil
+}
+
+func (c call) advance(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor, error) {
+	if now, _ := c.store.Time(); asked.Timestamp-int64(ahead) > now { // a clock that was wrong may have left the ranges ahead
+		if covering, err := c.cfg.Cluster.CoveringTimestamp(ctx); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		} else if asked.Timestamp-int64(ahead) > covering {
+			return nil, status.Errorf(codes.InvalidArgument, "%d is in the future", asked.Timestamp)
+		}
+	}
+	reached := false
+	return c.change(ctx, asked.Name, func(old *seampb.Cursor, _ system.Cursors) (*seampb.Cursor, error) {
+		if err := c.mayChange(old); err != nil {
+			return nil, err
+		} else if old.Timestamp > asked.Timestamp && !reached {
+			return nil, status.Errorf(codes.InvalidArgument, "it is at %d, and cannot go back to %d", old.Timestamp, asked.Timestamp)
+		}
+		moved := old.CloneVT()
+		moved.Timestamp, reached = max(old.Timestamp, asked.Timestamp), true
+		return moved, nil
+	})
+}
+
+func (c call) drop(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor, error) {
+	_, err := c.change(ctx, asked.Name, func(old *seampb.Cursor, _ system.Cursors) (*seampb.Cursor, error) {
+		if old == nil || old.Created != asked.Created {
+			return old, nil
+		}
+		return nil, c.mayChange(old)
+	})
+	return asked, err
+}

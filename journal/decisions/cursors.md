@@ -1,0 +1,32 @@
+# Cursors
+
+In a trial, a feed's reader that was away for four minutes got "timestamp too old". The remedies were a longer `history.keep` or a pin. Both keep every key's history, and a pin needs an admin's certificate.
+For the reference user the accounts' old versions are most of that, and the journal that a reader wants has almost none.
+
+Only the chosen design was built. The others were argued.
+
+## Keeping one span
+
+| option | verdict |
+| --- | --- |
+| Let readers make pins | No. A day of all history is over 2 TB for the reference user. |
+| Put the cursor in each range's state | No. A cursor over 27,000 ranges would log an entry in each at every advance. |
+| Collect by key, within a range | No. A range has one threshold, which reads, snapshots and the comparison of replicas all go by. |
+| **A pin with a span, in the record of the pins** | Chosen. The [model of pins](pins.md) had the case already: it is safe if a merge checks the limit. |
+
+Sharing the record makes a cursor's creation atomic with the horizon. The price is that advances compete with backups' pins, so a node makes at most 20 changes a second.
+
+**Cutting ranges at the bounds is not enough for safety.** A leader whose copy lacks the new cursor would still merge with a neighbor that has collected further. So the leader checks when it commits, by its own copy of any age.
+It also checks before it begins, or a copy that is only a poll behind its neighbor's would freeze that range and then abort. The cuts are there so that a small cluster, whose one range has every key, keeps only the cursor's history.
+
+## The limit
+
+A cursor ends when its timestamp is its ttl old, and not when it has been idle for that long. A reader that advances slowly would otherwise keep history without bound.
+The most is a week. So history that no copy vouches for now goes after a week and an hour, where it was 25 hours: a node that has just started knows of no cursor.
+
+A limit in bytes was not built. Nothing counts history by span, and a cursor that ends early costs its reader a new copy. An admin can drop any, and the alert fires at a quarter of the ttl.
+
+## The calls
+
+The Go client's frames answer questions about routes in order, so a call that waits for the first range would hold up the connection. Each call about a cursor opens a gRPC connection of its own.
+None needs a nonce or an entry in the audit trail, which a reader could otherwise flood. A repeated create finds the cursor, an advance only moves on, and a drop names the cursor's first timestamp.
