@@ -27,6 +27,8 @@ const (
 	smallRoundBytes, feedsShare = 1 << 20, 8
 	// It has so many reads under way, each for so large a page. On the smallest node that must leave room for the changes.
 	feedWidth, feedPageBytes = 384, 16 << 10
+	// The pages of a range that has much to give grow to feedLargestPage, while together they are within feedLargeBytes.
+	feedLargestPage, feedLargeBytes = 1 << 20, 4 << 20
 	// It asks this often which ranges have merged, and who leads them.
 	feedRoutesEvery = 5 * time.Second
 	feedRetryAfter  = 200 * time.Millisecond
@@ -273,6 +275,8 @@ type feedRound struct {
 	account  Account
 	charged  int64
 	released bool
+	// large is the room of the pages under way that have grown.
+	large int64
 }
 
 // read takes the pages of a piece, as far as its first range reaches.
@@ -281,15 +285,19 @@ func (r *feedRound) read(ctx context.Context, piece keys.Span) (*seampb.Response
 	r.mu.Lock()
 	read := r.Read(piece)
 	r.mu.Unlock()
-	for read != nil {
-		read.MaxBytes = feedPageBytes
+	for extra := int64(0); read != nil; {
+		read.MaxBytes = uint32(feedPageBytes + extra)
 		page, err := r.c.readChanges(ctx, read, target{leader: true}) // a follower applies late, and must ask to advance
 		if err != nil {
 			return nil, err
 		}
 		r.mu.Lock()
+		r.large -= extra
 		read = r.Take(read, page)
 		fits := r.hold(r.Size(), Account.Take) // what is not yet counted is one change, and the feed cannot do without that
+		if read != nil && !page.RangeEnds {
+			extra = r.grow(extra)
+		}
 		r.mu.Unlock()
 		if !fits {
 			return nil, errNoRoomForFeed
@@ -298,6 +306,17 @@ func (r *feedRound) read(ctx context.Context, piece keys.Span) (*seampb.Response
 		}
 	}
 	return pieceEnded, nil
+}
+
+// grow returns by how much a range's next page may be larger than its first, and counts that. It runs under mu.
+func (r *feedRound) grow(last int64) int64 {
+	for extra := min(4*last+3*feedPageBytes, feedLargestPage, feedLargeBytes-r.large); extra >= feedPageBytes; extra /= 4 {
+		if r.fits(r.Size() + extra) {
+			r.large += extra
+			return extra
+		}
+	}
+	return 0
 }
 
 var pieceEnded = new(seampb.Response)
@@ -309,7 +328,7 @@ func (r *feedRound) fits(bytes int64) bool {
 }
 
 func (r *feedRound) hold(bytes int64, take func(Account, int64) bool) bool {
-	more := bytes - leastFeedBytes - r.charged
+	more := bytes + r.large - leastFeedBytes - r.charged
 	if bytes > feedBytes || r.released {
 		return false
 	} else if r.account == nil || more <= 0 {

@@ -27,6 +27,9 @@ import (
 // largeBytes is what such a revision takes besides its feed: a part, and the events that wait for an earlier operation's.
 const largeBytes = 2 * fragmentBytes
 
+// queuedBytes is what it counts for in an outbox. One that seemed empty would take a whole revision more, and leave its feed no room.
+const queuedBytes = 128
+
 // Such revisions may together take one part in largeShare of the largest response. Any more could leave their feeds no room.
 const largeShare = 6
 
@@ -79,7 +82,8 @@ func (s *Watches) passLarge(r *reader, events []event) {
 			told[w.stream] = true
 			w.stream.tellIdle()
 		}
-		w.stream.enqueue(outgoing{watch: w, large: revision})
+		w.stream.account.Charge(queuedBytes)
+		w.stream.enqueue(outgoing{watch: w, large: revision, bytes: queuedBytes})
 		w.cursor, w.told, w.eventful = revision, revision, true
 	}
 }
