@@ -4,7 +4,7 @@
 #
 #   archive-time.sh ENTRIES RATE [FLAGS OF seam local]
 #
-# SEAM names the program, and TO the place (a new folder).
+# SEAM names the program, TO the place (a new folder), and ARCHIVE_RATE the command's --rate.
 set -euo pipefail
 entries=$1 rate=$2
 shift 2
@@ -25,7 +25,7 @@ echo "archiving: $(traffic --reuse --duration 10s)" &
 beside=$!
 sleep 1
 TIMEFORMAT='took %R s, and %U s of CPU'
-time "$seam" archive --prefix ledger/1/ --to "$to"
+time "$seam" archive --prefix ledger/1/ --to "$to" ${ARCHIVE_RATE:+--rate "$ARCHIVE_RATE"}
 wait $beside
 time [ "$("$seam" archive cat --from "$to" --prefix ledger/1/ | sha256sum)" = "$before" ]
 [ -z "$("$seam" scan --prefix ledger/1/ --limit 1)" ]

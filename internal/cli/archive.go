@@ -16,6 +16,9 @@ import (
 	"github.com/seamkv/seam/internal/storage/place"
 )
 
+// defaultArchiveRate moves a million keys in 17 s. With no limit that takes about 3 s, and other requests wait longer (journal/decisions/archives.md).
+const defaultArchiveRate = 60_000
+
 // archiveJSON is the result of "seam archive".
 type archiveJSON struct {
 	To        string `json:"to"`
@@ -56,6 +59,7 @@ This command writes the files, and not the nodes. A place can take any number of
 prefixes. "seam archive cat" reads it. See docs/archive.md.`,
 		Example: "  seam archive --prefix jrnl/2027-01/ --to s3://archive/ledger",
 	}
+	rate := cmd.Flags().Uint("rate", defaultArchiveRate, "the most `KEYS` to move in a second; 0 is no limit")
 	keyCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, _ [][]byte) error {
 		prefix, err := prefixOf(cmd)
 		if err != nil {
@@ -68,7 +72,7 @@ prefixes. "seam archive cat" reads it. See docs/archive.md.`,
 			return err
 		}
 		steps := s.steps()
-		result, err := archive.Run{Client: c, Place: bucket, Prefix: prefix, Progress: func(n int64) { steps.say(plural(n, "key") + " so far") }}.Do(ctx)
+		result, err := archive.Run{Client: c, Place: bucket, Prefix: prefix, Rate: int(*rate), Progress: func(n int64) { steps.say(plural(n, "key") + " so far") }}.Do(ctx)
 		if steps.bar.clear(); err != nil && result.Keys > 0 {
 			return fmt.Errorf("%w; every key that was deleted is in the archive, and it is safe to run the command again", err)
 		} else if err != nil {

@@ -7,6 +7,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -35,10 +37,14 @@ type Run struct {
 	Client *client.Client
 	Place  backup.Bucket
 	Prefix []byte
+	// Rate is the most keys that it reads in a second, and likewise deletes. 0 is no limit.
+	Rate int
 	// Progress, unless it is nil, is told how many keys have been read.
 	Progress func(keys int64)
 	// PartBytes is for tests.
 	PartBytes int
+
+	reads, deletes *rate.Limiter
 }
 
 // Result says that the prefix had Keys keys at Timestamp. They are saved. They are deleted too, unless they were put again meanwhile.
@@ -51,6 +57,7 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 	} else if v < version.Four {
 		return Result{}, fmt.Errorf(`%w: an earlier release would not mark the deletions as archival, so finish the upgrade with "seam upgrade"`, client.ErrRefused)
 	}
+	r.reads, r.deletes = limiterOf(r.Rate), limiterOf(r.Rate)
 	rest := keys.Prefix(r.Prefix)
 	at, err := r.snapshot(ctx, rest)
 	if err != nil {
@@ -80,26 +87,41 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 	return result, err
 }
 
+func limiterOf(perSecond int) *rate.Limiter {
+	if perSecond == 0 {
+		return rate.NewLimiter(rate.Inf, 0)
+	}
+	return rate.NewLimiter(rate.Limit(perSecond), pieceKeys)
+}
+
 // snapshot returns a timestamp that has every write to a span which was acknowledged before.
 func (r Run) snapshot(ctx context.Context, span keys.Span) (int64, error) {
 	page, err := r.Client.Scan(ctx, span.Start, span.End, client.Snapshot(), client.ForPaging(), client.KeysOnly(), client.Limit(1))
 	return page.Timestamp, err
 }
 
-// read returns the first part of a span, less the keys that were put after some time.
+// read returns the first part of a span, less the keys that were put after some time. It asks for little at once, so that no node is busy for long.
 func (r Run) read(ctx context.Context, span keys.Span, at, through int64) (part []client.Item, more bool, _ error) {
 	room := partBytes
 	if r.PartBytes != 0 {
 		room = r.PartBytes
 	}
-	for item, err := range r.Client.Iterate(ctx, span.Start, span.End, client.AtConfirmed(at)) {
-		if err != nil {
-			return nil, false, err
-		} else if room <= 0 {
-			return part, true, nil
-		} else if item.Modified <= through {
-			part, room = append(part, item), room-len(item.Key)-len(item.Value)-keyBytes
+	for count := pieceKeys; count == pieceKeys; {
+		if err := r.reads.WaitN(ctx, pieceKeys); err != nil {
+			return nil, false, cmp.Or(ctx.Err(), context.DeadlineExceeded)
 		}
+		count = 0
+		for item, err := range r.Client.Iterate(ctx, span.Start, span.End, client.AtConfirmed(at), client.Limit(pieceKeys)) {
+			if err != nil {
+				return nil, false, err
+			} else if room <= 0 {
+				return part, true, nil
+			} else if count++; item.Modified <= through {
+				part, room = append(part, item), room-len(item.Key)-len(item.Value)-keyBytes
+			}
+			span.Start = item.Key
+		}
+		span.Start = keys.Next(span.Start)
 	}
 	return part, false, nil
 }
@@ -113,7 +135,9 @@ func (r Run) move(ctx context.Context, part []client.Item, at int64) error {
 		return err
 	}
 	for piece := range slices.Chunk(part, pieceKeys) {
-		if err := (sweep{r.Client, at}).delete(ctx, []keys.Span{spanOf(piece)}, len(piece)); err != nil {
+		if err := r.deletes.WaitN(ctx, len(piece)); err != nil {
+			return cmp.Or(ctx.Err(), context.DeadlineExceeded)
+		} else if err := (sweep{r.Client, at}).delete(ctx, []keys.Span{spanOf(piece)}, len(piece)); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A transaction reads pieceKeys keys under its locks, which takes some milliseconds.
-	pieceKeys = 16 << 10
+	pieceKeys = 4 << 10
 	// mostRuns is how many spans it deletes, where late writes lie between them.
 	mostRuns = 32
 )
