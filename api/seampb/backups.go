@@ -33,6 +33,21 @@ func (j *BackupJob) Finish(round *BackupRound, manifest string) {
 	}
 }
 
+// Pass ends a round of changes that has written nothing.
+func (j *BackupJob) Pass() {
+	if j.Unchanged, j.Changes, j.Takeovers = j.Changes.Timestamp, nil, 0; j.Full == nil {
+		j.Error = ""
+	}
+}
+
+// Covered is the time through which the place has every write. It can restore only up to Latest.
+func (j *BackupJob) Covered() int64 {
+	if j.Latest == 0 {
+		return 0
+	}
+	return max(j.Latest, j.Unchanged)
+}
+
 // Rounds returns those that are under way.
 func (j *BackupJob) Rounds() []*BackupRound {
 	return slices.DeleteFunc([]*BackupRound{j.Full, j.Changes}, func(r *BackupRound) bool { return r == nil })

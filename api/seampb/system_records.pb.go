@@ -674,8 +674,10 @@ type BackupJob struct {
 	// How often it has changed owners since its last manifest.
 	Takeovers uint32 `protobuf:"varint,20,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// Why its last attempt failed. Unless it has failed for good, it tries again.
-	Error         string `protobuf:"bytes,21,opt,name=error,proto3" json:"error,omitempty"`
-	Failed        bool   `protobuf:"varint,22,opt,name=failed,proto3" json:"failed,omitempty"`
+	Error  string `protobuf:"bytes,21,opt,name=error,proto3" json:"error,omitempty"`
+	Failed bool   `protobuf:"varint,22,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The time of its last round, if that found nothing changed since latest, and so wrote no manifest.
+	Unchanged     int64 `protobuf:"fixed64,23,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +864,13 @@ func (x *BackupJob) GetFailed() bool {
 		return x.Failed
 	}
 	return false
+}
+
+func (x *BackupJob) GetUnchanged() int64 {
+	if x != nil {
+		return x.Unchanged
+	}
+	return 0
 }
 
 // BackupRound is a manifest that is being written.
@@ -1400,7 +1409,7 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\n" +
 	"BackupJobs\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\tR\astarted\"\xf1\x04\n" +
+	"\astarted\x18\x02 \x01(\tR\astarted\"\x8f\x05\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
@@ -1430,7 +1439,8 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x04beat\x18\x13 \x01(\x06R\x04beat\x12\x1c\n" +
 	"\ttakeovers\x18\x14 \x01(\rR\ttakeovers\x12\x14\n" +
 	"\x05error\x18\x15 \x01(\tR\x05error\x12\x16\n" +
-	"\x06failed\x18\x16 \x01(\bR\x06failed\"k\n" +
+	"\x06failed\x18\x16 \x01(\bR\x06failed\x12\x1c\n" +
+	"\tunchanged\x18\x17 \x01(\x10R\tunchanged\"k\n" +
 	"\vBackupRound\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\rR\x04done\x12\x14\n" +

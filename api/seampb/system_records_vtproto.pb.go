@@ -347,6 +347,7 @@ func (m *BackupJob) CloneVT() *BackupJob {
 	r.Takeovers = m.Takeovers
 	r.Error = m.Error
 	r.Failed = m.Failed
+	r.Unchanged = m.Unchanged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -958,6 +959,9 @@ func (this *BackupJob) EqualVT(that *BackupJob) bool {
 		return false
 	}
 	if this.Failed != that.Failed {
+		return false
+	}
+	if this.Unchanged != that.Unchanged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1874,6 +1878,14 @@ func (m *BackupJob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unchanged != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Unchanged))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.Failed {
 		i--
 		if m.Failed {
@@ -2714,6 +2726,9 @@ func (m *BackupJob) SizeVT() (n int) {
 	}
 	if m.Failed {
 		n += 3
+	}
+	if m.Unchanged != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4898,6 +4913,16 @@ func (m *BackupJob) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Failed = bool(v != 0)
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchanged", wireType)
+			}
+			m.Unchanged = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unchanged = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7823,6 +7848,16 @@ func (m *BackupJob) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Failed = bool(v != 0)
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchanged", wireType)
+			}
+			m.Unchanged = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unchanged = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,10 +37,15 @@ type backupJSON struct {
 	Running   bool   `json:"running"`
 	Owner     string `json:"owner,omitempty"`
 	Error     string `json:"error,omitempty"`
+	// UnchangedThrough is a later time up to which nothing has been written since.
+	UnchangedThrough stamp `json:"unchanged_through,omitempty"`
 }
 
 func describeBackup(j *seampb.BackupJob) backupJSON {
-	b := backupJSON{j.To, stamp(j.Latest), j.LatestBytes, j.Latest != 0 && j.Latest == j.LatestFull, j.Follow, j.Active(), "", j.Error}
+	b := backupJSON{j.To, stamp(j.Latest), j.LatestBytes, j.Latest != 0 && j.Latest == j.LatestFull, j.Follow, j.Active(), "", j.Error, 0}
+	if j.Covered() > j.Latest {
+		b.UnchangedThrough = stamp(j.Covered())
+	}
 	if b.Running {
 		b.Owner = j.Owner
 	}
@@ -53,7 +58,7 @@ func clockTime(ts int64) string { return time.Unix(0, ts).Format(time.RFC3339) }
 func (b backupJSON) writeStatus(w io.Writer, now int64) {
 	text := "has not finished"
 	if b.Timestamp != 0 {
-		text = fmt.Sprintf("is %v old", time.Duration(max(now-int64(b.Timestamp), 0)).Round(time.Second))
+		text = fmt.Sprintf("is %v old", time.Duration(max(now-int64(max(b.Timestamp, b.UnchangedThrough)), 0)).Round(time.Second))
 	}
 	if b.Following {
 		text += ", and follows the cluster"

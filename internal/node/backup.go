@@ -35,8 +35,8 @@ func (s scrape) backups(n *Node, jobs []*seampb.BackupJob) {
 	var age, lag time.Duration
 	failing, now := 0, n.timeForAges()
 	for _, j := range jobs {
-		if latest = max(latest, j.Latest); j.Follow && j.Latest != 0 {
-			lag = max(lag, time.Duration(now-j.Latest))
+		if latest = max(latest, j.Covered()); j.Follow && j.Latest != 0 {
+			lag = max(lag, time.Duration(now-j.Covered()))
 		}
 		if j.Error != "" {
 			failing++
@@ -46,7 +46,7 @@ func (s scrape) backups(n *Node, jobs []*seampb.BackupJob) {
 		age = time.Duration(now - latest)
 	}
 	s.flag("backup_exists", "Whether the cluster knows of a backup of itself.", latest != 0)
-	s.gauge("backup_age_seconds", "How old the latest time is that some backup can restore, or 0 if there is none.", age.Seconds())
+	s.gauge("backup_age_seconds", "How old the latest time is through which some backup has every write, or 0 if there is none.", age.Seconds())
 	s.gauge("backup_follow_lag_seconds", "How far behind the slowest following backup is.", lag.Seconds())
 	s.gauge("backups_failing", "Backup jobs whose last attempt failed.", float64(failing))
 	s.counter("backup_read_bytes_total", "Bytes that this node has read for backups.", n.backups.Copied())

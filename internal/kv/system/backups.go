@@ -27,8 +27,10 @@ const (
 
 	// FollowEvery is how old a following job's latest backup is when it begins the next.
 	FollowEvery = 2 * time.Second
-	// A following job writes a full backup once a restore would read so many manifests, or far more changes than data.
-	maxChainLength, minChainBytes, chainBytesPerFullByte = 5000, 1 << 30, 2
+	// A following job writes a full backup once a restore would read far more changes than data.
+	minChainBytes, chainBytesPerFullByte = 1 << 30, 2
+	// A manifest's requests take as long as manifestBytes of data, so many small ones count too. A restore holds them all, which sets the most.
+	manifestBytes, minChainLength, maxChainLength = 2 << 20, 5000, 50_000
 
 	// leastPin is how long a job that is at work keeps its history, after it last got on.
 	leastPin = 10 * time.Minute
@@ -53,12 +55,13 @@ func (c *Copy) Schedule(j *seampb.BackupJob, now int64) {
 	if j.Full.GetTimestamp() < c.GCLimit() {
 		j.Full = nil
 	}
-	due := j.Wanted > j.Latest || j.Follow && now-j.Latest >= int64(FollowEvery)
-	round := &seampb.BackupRound{Timestamp: seampb.Round(max(now, j.Wanted, j.Latest+1))}
+	due := j.Wanted > j.Latest || j.Follow && now-j.Covered() >= int64(FollowEvery)
+	round := &seampb.BackupRound{Timestamp: seampb.Round(max(now, j.Wanted, j.Covered()+1))}
 	if j.Since != 0 && j.Changes == nil && due {
 		j.Changes = round
 	}
-	long := j.ChainLength >= maxChainLength || j.ChainBytes >= max(minChainBytes, chainBytesPerFullByte*j.FullBytes)
+	worth := max(minChainBytes, chainBytesPerFullByte*j.FullBytes)
+	long := j.ChainBytes >= worth || int64(j.ChainLength) >= min(max(worth/manifestBytes, minChainLength), maxChainLength)
 	switch wanted := j.WantedFull > j.LatestFull; {
 	case j.Full != nil:
 	case j.Since == 0 && (due || wanted):

@@ -50,17 +50,22 @@ func TestABackupsPinKeepsWhatItHasYetToCopy(t *testing.T) {
 }
 
 func TestAFollowingBackupKeepsItsChainShort(t *testing.T) {
-	c, j, fulls := &Copy{}, &seampb.BackupJob{To: "/b", Follow: true}, 0
-	for i := range int64(2*maxChainLength + 10) {
-		if c.Schedule(j, (i+1)*int64(FollowEvery)); j.Full != nil {
-			fulls++
+	for _, want := range []struct{ full, changes, length int64 }{{0, 0, 5000}, {20 << 30, 0, 20480}, {20 << 30, 1 << 30, 40}, {1 << 40, 1 << 20, 50_000}} {
+		c, j, fulls := &Copy{}, &seampb.BackupJob{To: "/b", Follow: true}, 0
+		for i := range 2*want.length + 10 {
+			if c.Schedule(j, (i+1)*int64(FollowEvery)); j.Full != nil {
+				fulls, j.Full.Bytes = fulls+1, want.full
+			}
+			if j.Changes != nil {
+				j.Changes.Bytes = want.changes
+			}
+			for _, r := range j.Rounds() {
+				j.Finish(r, "")
+			}
 		}
-		for _, r := range j.Rounds() {
-			j.Finish(r, "")
+		if fulls != 3 {
+			t.Errorf("%+v: it wrote %d full backups", want, fulls)
 		}
-	}
-	if fulls != 3 {
-		t.Errorf("it wrote %d full backups", fulls)
 	}
 }
 

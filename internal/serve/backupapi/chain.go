@@ -34,6 +34,8 @@ type chainWatch struct {
 	shared atomic.Bool
 	// nextLook is when a round that no command waits for next looks for another writer's manifests before it writes.
 	nextLook atomic.Pointer[time.Time]
+	// last is of the latest manifest of changes that the owner has tried to write.
+	last atomic.Pointer[lastManifest]
 }
 
 // checkPlace requires the place that the job has claimed and is alone in, and the first and the last of the manifests that changes are added to.
@@ -141,6 +143,9 @@ func (r *round) patrol(ctx context.Context) {
 	defer r.chain.patrolling.Store(false)
 	began := time.Now()
 	audit := backup.Audit{Cluster: r.cfg.ClusterID(), From: r.from, At: r.name.Timestamp, Thorough: began.Sub(r.chain.thoroughAt) >= thoroughEvery, Moved: func() {}}
+	if r.report(began).passed {
+		audit.At = r.name.Since
+	}
 	if _, err := r.chain.Check(ctx, r.bucket, audit); err != nil {
 		r.chain.suspect.Store(true)
 	} else if audit.Thorough {

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -33,11 +34,15 @@ func noteAuthor(c *system.Copy, j *seampb.BackupJob) (put []*seampb.SystemUpdate
 	if err != nil {
 		return nil, err
 	}
+	changed := j.Covered() > j.Latest && authors.Withdraw(j.To, j.Unchanged, j.Latest)
 	for _, r := range slices.SortedFunc(slices.Values(j.Rounds()), func(a, b *seampb.BackupRound) int { return cmp.Compare(a.Timestamp, b.Timestamp) }) {
 		if authors.For(j.To, r.Timestamp) == nil {
 			authors.Note(uint32(j.Epoch), j.To, r.Timestamp)
-			put = []*seampb.SystemUpdate_Put{c.Records.Replace(system.AuthorsKey, wire.Encode(authors))}
+			changed = true
 		}
+	}
+	if changed {
+		put = append(put, c.Records.Replace(system.AuthorsKey, wire.Encode(authors)))
 	}
 	return put, nil
 }
@@ -84,6 +89,9 @@ func (r *round) isOther(n backup.Name) bool { return n != r.name }
 // requireAlone records a fork, and fails, unless the cluster has written the manifests that follow the job's latest.
 // If the place has none of the job's, that goes for its newest, whose author has looked further back.
 func (r *round) requireAlone(ctx context.Context) error {
+	if own, err := r.endsWithOwn(ctx); own || err != nil {
+		return err
+	}
 	names, err := r.inQuestion(ctx)
 	if err != nil || !slices.ContainsFunc(names, r.isOther) {
 		return err
@@ -117,6 +125,27 @@ func (r *round) requireAlone(ctx context.Context) error {
 	fork := min(backup.ForkBefore(names[:stranger], names[stranger:]), backup.Fork(cmp.Or(r.latest, r.name.Timestamp)))
 	return cmp.Or(max(fork, backup.Fork(q.adopted)).Record(ctx, r.bucket), verdict) // an earlier one would be void
 }
+
+// endsWithOwn spares a new job the listing of a whole place, if the cluster has written its newest manifest. It looks ever further back for that.
+func (r *round) endsWithOwn(ctx context.Context) (bool, error) {
+	for back := time.Minute; r.latest == 0 && back < longestLookBack && int64(back) < r.name.Timestamp; back *= 16 {
+		names, err := backup.ListLater(ctx, r.bucket, r.name.Timestamp-int64(back))
+		if r.moved(); err != nil {
+			return false, err
+		} else if names = slices.DeleteFunc(names, func(n backup.Name) bool { return n == r.name }); len(names) == 0 {
+			continue
+		}
+		q, err := r.inquire(ctx)
+		if err != nil {
+			return false, err
+		}
+		by, err := q.originOf(ctx, names[len(names)-1])
+		return by == thisCluster && err == nil, err
+	}
+	return false, nil
+}
+
+const longestLookBack = 7 * 24 * time.Hour
 
 func writtenByACopy(n backup.Name) string {
 	return "a copy of this cluster has written " + n.File() + " there, or this is the copy; back the real one up to a new place"

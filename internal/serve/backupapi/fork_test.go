@@ -193,3 +193,25 @@ func TestArchivedManifestIsJudgedByItsName(t *testing.T) {
 		r.requireEnd(t, r.requireAlone(t.Context()), want.code, want.fork)
 	}
 }
+
+// The rounds at 20 and 30 found no changes, and wrote nothing.
+func TestCopyOfAnIdleOwnerIsSeen(t *testing.T) {
+	authors, job := new(backup.Authors), addingChanges(10, 20)
+	job.Latest = 10
+	authors.Note(1, "/p", 10)
+	for _, next := range []int64{20, 30, 40} {
+		if next > 20 {
+			job.Pass()
+			job.Changes = &seampb.BackupRound{Timestamp: next}
+		}
+		puts, err := noteAuthor(&system.Copy{Records: system.Records{{Key: system.AuthorsKey, Value: wire.Encode(authors)}}}, job)
+		if authors.Reset(); err != nil || authors.UnmarshalVT(puts[0].Value) != nil {
+			t.Fatal(err)
+		}
+	}
+	r := roundIn(clusterWith{jobs: []*seampb.BackupJob{job}, authors: authors}, backup.Name{Since: 10, Timestamp: 40})
+	r.latest = 10
+	writeFull(t, r.bucket, 10, 1)
+	writeFull(t, r.bucket, 15, 1)
+	r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 10)
+}

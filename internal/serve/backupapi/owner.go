@@ -194,8 +194,9 @@ type report struct {
 	bytes       int64
 	// reading is set while some node gets on with a long file, and awaited if the round checks all that a command needs.
 	reading, awaited bool
-	ended            bool
-	err              error
+	// passed is set if it has ended with no manifest, as nothing had changed.
+	ended, passed bool
+	err           error
 	// turns is how many nodes could try the place.
 	turns uint32
 }
@@ -215,6 +216,8 @@ func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) 
 	}
 	switch name := nameOf(j, r); {
 	case !rep.ended:
+	case rep.err == nil && rep.passed:
+		j.Pass()
 	case rep.err == nil && !rep.awaited && j.Latest < j.Wanted && j.Wanted <= name.Timestamp:
 		// It would answer a command that came while it ran, so it runs again.
 	case rep.err == nil:

@@ -146,3 +146,11 @@ func (l limited) List(ctx context.Context, prefix string) (names []string, err e
 	})
 	return names, err
 }
+
+func (l limited) First(ctx context.Context, prefix, end string, limit int) (names []string, err error) {
+	err = l.do(ctx, func() error {
+		names, err = l.bucket.First(ctx, prefix, end, limit)
+		return err
+	})
+	return names, err
+}

@@ -316,13 +316,16 @@ var notBackedUp = []string{system.PinsKey, system.BackupsKey, system.AuthorsKey,
 
 // finish writes the manifest, with the system records as they are now.
 func (r *round) finish(ctx context.Context) error {
-	if err := r.checkPlace(ctx); err != nil { // it may have been emptied meanwhile
+	if passed, err := r.pass(ctx); passed || err != nil {
+		return err
+	} else if err := r.checkPlace(ctx); err != nil { // it may have been emptied meanwhile
 		return err
 	}
 	c, err := r.cfg.System.Read(ctx, "")
 	if err != nil {
 		return err
 	}
+	r.noteWriting(c)
 	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans}
 	if m.RequestKeep, err = r.requestKeep(c); err != nil {
 		return err
@@ -330,9 +333,7 @@ func (r *round) finish(ctx context.Context) error {
 	if err := r.sign(ctx, c, m); err != nil {
 		return err
 	}
-	m.System = slices.DeleteFunc(slices.Clone(c.Records), func(record *seampb.SystemRecord) bool {
-		return slices.Contains(notBackedUp, record.Key) || !r.name.Full() && r.audit.has(record.Key)
-	})
+	m.System = slices.DeleteFunc(backedUp(c), func(record *seampb.SystemRecord) bool { return !r.name.Full() && r.audit.has(record.Key) })
 	err = backup.WriteManifest(ctx, r.bucket, m)
 	existed := errors.Is(err, fs.ErrExist) // an earlier owner's holds the same data, if it is whole
 	if err != nil && !existed {

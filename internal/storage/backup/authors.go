@@ -62,6 +62,22 @@ func (all *Authors) Note(id uint32, place string, at int64) {
 		all.Authors, all.Forgotten = slices.DeleteFunc(all.Authors, func(w *Author) bool { return w == oldest }), max(all.Forgotten, oldest.Through)
 	}
 	all.Authors = append(all.Authors, noted)
+	all.sort()
+}
+
+// Withdraw takes back an author's latest round, which has written nothing. The gap before its next then reaches back to the place's
+// latest manifest. Otherwise it would vouch for whatever a copy of its machine wrote while the cluster was idle.
+func (all *Authors) Withdraw(place string, round, latest int64) (changed bool) {
+	for _, w := range all.Authors {
+		if w.writesTo(place) && w.Through == round {
+			w.Through, w.Gap, changed = latest, 0, true
+		}
+	}
+	all.sort()
+	return changed
+}
+
+func (all *Authors) sort() {
 	slices.SortStableFunc(all.Authors, func(a, b *Author) int { return cmp.Compare(a.Through, b.Through) })
 }
 

@@ -29,6 +29,8 @@ type Bucket interface {
 	Delete(ctx context.Context, name string) error
 	// List returns the names that begin with a prefix, in any order.
 	List(ctx context.Context, prefix string) ([]string, error)
+	// First returns, in order, at most limit of the names that begin with a prefix and come before end. In S3 the later ones cost nothing.
+	First(ctx context.Context, prefix, end string, limit int) ([]string, error)
 	// Survey describes the files whose names begin with a prefix, and come after another name.
 	Survey(ctx context.Context, prefix, after string) (map[string]FileState, error)
 }
@@ -71,16 +73,24 @@ const writeOutBytes = 512 << 10
 func (f folder) path(name string) string { return f.disk.PathJoin(f.dir, name) }
 
 func (f folder) Create(_ context.Context, name string, write func(io.Writer) error) error {
-	if err := f.disk.MkdirAll(f.dir, 0o777); err != nil {
-		return fmt.Errorf("%v", err) // a link that leads nowhere must not pass for the file
-	}
 	partial := f.path(name + "." + rand.Text() + partialSuffix)
-	file, err := f.disk.Create(partial, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	file := &lazyFile{create: func() (vfs.File, error) {
+		if err := f.disk.MkdirAll(f.dir, 0o777); err != nil {
+			return nil, fmt.Errorf("%v", err) // a link that leads nowhere must not pass for the file
+		}
+		file, err := f.disk.Create(partial, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeOutBytes}), nil
+	}}
+	err := write(file)
+	if err == nil {
+		err = file.open()
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeOutBytes})
-	if err = write(file); err == nil {
+	if file.File == nil {
+		return err
+	} else if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -95,6 +105,26 @@ func (f folder) Create(_ context.Context, name string, write func(io.Writer) err
 		unsynced = f.syncParents()
 	}
 	return cmp.Or(unsynced, err)
+}
+
+// A lazyFile is created by its first write, so that a round which finds no changes leaves the folder alone.
+type lazyFile struct {
+	vfs.File
+	create func() (vfs.File, error)
+}
+
+func (l *lazyFile) open() (err error) {
+	if l.File == nil {
+		l.File, err = l.create()
+	}
+	return err
+}
+
+func (l *lazyFile) Write(p []byte) (int, error) {
+	if err := l.open(); err != nil {
+		return 0, err
+	}
+	return l.File.Write(p)
 }
 
 // syncParents passes over the folders that cannot be synced, in which nothing was made either.
@@ -138,6 +168,13 @@ func (f folder) Delete(_ context.Context, name string) error {
 func (f folder) List(_ context.Context, prefix string) ([]string, error) {
 	names, err := f.disk.List(f.dir)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
+}
+
+func (f folder) First(ctx context.Context, prefix, end string, limit int) ([]string, error) {
+	names, err := f.List(ctx, prefix)
+	names = slices.DeleteFunc(names, func(name string) bool { return name >= end })
+	slices.Sort(names)
+	return names[:min(len(names), limit)], err
 }
 
 func (f folder) Survey(ctx context.Context, prefix, after string) (map[string]FileState, error) {

@@ -29,7 +29,7 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 	if errors.Is(err, ErrWithheld) {
 		unreadable = err
 	}
-	names, err := ListManifests(ctx, b)
+	names, err := oldestManifests(ctx, b, ours)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	} else if slices.Contains(names, Name{}) {
@@ -57,6 +57,22 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 		return false, mayBeTaken(unreadable)
 	}
 	return ours, nil
+}
+
+// firstPage is what S3 lists in one request.
+const firstPage = 1000
+
+// oldestManifests includes any salvage's. A week of following leaves 240,000, so a place that has the cluster's claim is judged by its first few.
+func oldestManifests(ctx context.Context, b Bucket, claimed bool) ([]Name, error) {
+	if !claimed {
+		return ListManifests(ctx, b)
+	}
+	files, err := b.First(ctx, manifestPrefix, manifestPrefix+"~", firstPage)
+	if err != nil || len(files) < firstPage {
+		return manifestsAmong(files), err
+	}
+	salvage, err := b.List(ctx, Name{}.File())
+	return slices.Compact(manifestsAmong(append(files, salvage...))), err
 }
 
 func mayBeTaken(unreadable error) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 )
 
@@ -29,9 +30,14 @@ func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error)
 		}
 		deleted++
 	}
-	files, err := b.List(ctx, "")
-	if err != nil {
-		return deleted, err
+	// The files of later times are most of a place, and none of them can go.
+	var files []string
+	last := slices.MaxFunc(append(slices.Clone(plan.unneeded), plan.oldest), Name.compare)
+	for _, prefix := range []string{dataPrefix, manifestPrefix} {
+		some, err := b.First(ctx, prefix, prefix+justBefore(last.Timestamp+1), math.MaxInt)
+		if files = append(files, some...); err != nil {
+			return deleted, err
+		}
 	}
 	left := manifestsAmong(files)
 	files = slices.DeleteFunc(files, func(file string) bool {

@@ -186,6 +186,20 @@ func (b *s3Bucket) List(ctx context.Context, prefix string) ([]string, error) {
 	return slices.Sorted(maps.Keys(files)), err
 }
 
+func (b *s3Bucket) First(ctx context.Context, prefix, end string, limit int) (names []string, _ error) {
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.key(prefix)}) {
+		name := strings.TrimPrefix(object.Key, b.key(""))
+		if object.Err != nil {
+			return nil, b.explain(prefix, object.Err)
+		} else if name >= end {
+			break
+		} else if names = append(names, name); len(names) >= limit {
+			break
+		}
+	}
+	return names, ctx.Err() // which ends the listing in silence
+}
+
 func (b *s3Bucket) Survey(ctx context.Context, prefix, after string) (map[string]backup.FileState, error) {
 	files, options := map[string]backup.FileState{}, minio.ListObjectsOptions{Prefix: b.key(prefix)}
 	if after != "" {

@@ -74,6 +74,12 @@ func (w watched) List(ctx context.Context, prefix string) ([]string, error) {
 	return w.Bucket.List(ctx, prefix)
 }
 
+func (w watched) First(ctx context.Context, prefix, end string, limit int) ([]string, error) {
+	w.add(1)
+	defer w.add(-1)
+	return w.Bucket.First(ctx, prefix, end, limit)
+}
+
 func (w watched) Survey(ctx context.Context, prefix, after string) (map[string]backup.FileState, error) {
 	w.add(1)
 	defer w.add(-1)

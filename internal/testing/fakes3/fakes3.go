@@ -89,6 +89,13 @@ func (s *Server) Lose(key string) error {
 	return nil
 }
 
+// Copy gives a file a second key.
+func (s *Server) Copy(from, to string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files[to] = s.files[from]
+}
+
 // Archive has a file listed with a storage class, and no longer served.
 func (s *Server) Archive(key, class string) {
 	s.mu.Lock()
@@ -149,7 +156,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, body []byte) {
 	parts, inParts := s.uploads[query.Get("uploadId")]
 	switch {
 	case key == "":
-		s.list(w, query.Get("prefix"), query.Get("start-after"))
+		s.list(w, query.Get("prefix"), max(query.Get("start-after"), query.Get("continuation-token")))
 	case query.Has("uploads"):
 		id := fmt.Sprint(time.Now().UnixNano())
 		s.uploads[id] = map[string][]byte{}
@@ -186,12 +193,17 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, body []byte) {
 }
 
 func (s *Server) list(w io.Writer, prefix, after string) {
-	fmt.Fprint(w, "<ListBucketResult><IsTruncated>false</IsTruncated>")
-	for _, key := range slices.Sorted(maps.Keys(s.files)) {
-		if f := s.files[key]; strings.HasPrefix(key, prefix) && key > after {
-			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified><StorageClass>%s</StorageClass></Contents>",
-				html.EscapeString(key), len(f.data), f.written.UTC().Format(time.RFC3339Nano), cmp.Or(f.class, "STANDARD"))
-		}
+	const page = 1000
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(s.files)), func(key string) bool { return !strings.HasPrefix(key, prefix) || key <= after })
+	slices.Sort(keys)
+	if fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%t</IsTruncated>", len(keys) > page); len(keys) > page {
+		keys = keys[:page]
+		fmt.Fprintf(w, "<NextContinuationToken>%s</NextContinuationToken>", html.EscapeString(keys[page-1]))
+	}
+	for _, key := range keys {
+		f := s.files[key]
+		fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified><StorageClass>%s</StorageClass></Contents>",
+			html.EscapeString(key), len(f.data), f.written.UTC().Format(time.RFC3339Nano), cmp.Or(f.class, "STANDARD"))
 	}
 	fmt.Fprint(w, "</ListBucketResult>")
 }
