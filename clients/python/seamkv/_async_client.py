@@ -16,7 +16,21 @@ from ._errors import invalid
 from ._feed import Feed
 from ._input import Data, Span
 from ._nodes import Failure, Nodes
-from ._results import Added, Changes, Committed, Cursor, Found, Item, Page, RequestStatus, Written, cursor_of, item_of, previous_of, result_of
+from ._results import (
+    Added,
+    Changes,
+    Committed,
+    Cursor,
+    Found,
+    Item,
+    Page,
+    RequestStatus,
+    Written,
+    cursor_of,
+    item_of,
+    previous_of,
+    result_of,
+)
 from ._retry import Call
 from ._transaction import Is, Transaction, comparison_of
 
