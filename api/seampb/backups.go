@@ -16,12 +16,16 @@ func (j *BackupJob) Active() bool {
 }
 
 // BreakChain makes the job's next backup a full one.
-func (j *BackupJob) BreakChain() { j.Since, j.Parent, j.Changes = 0, "", nil }
+func (j *BackupJob) BreakChain() { j.Since, j.Parent, j.Changes, j.Ahead, j.Lacking = 0, "", nil, 0, nil }
+
+// Reached is the time at which the job's next round of changes begins, or 0.
+func (j *BackupJob) Reached() int64 { return max(j.Since, j.Ahead) }
 
 // Finish takes a round whose manifest is durable under a name.
 func (j *BackupJob) Finish(round *BackupRound, manifest string) {
 	if round == j.Changes {
 		j.Since, j.Changes, j.ChainLength, j.ChainBytes = round.Timestamp, nil, j.ChainLength+1, j.ChainBytes+round.Bytes
+		j.Ahead, j.Lacking = 0, nil
 	} else if j.Full, j.LatestFull, j.FullBytes = nil, round.Timestamp, round.Bytes; j.Since == 0 {
 		j.Since, j.ChainLength, j.ChainBytes = round.Timestamp, 0, 0
 	}

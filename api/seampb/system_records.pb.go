@@ -677,7 +677,11 @@ type BackupJob struct {
 	Error  string `protobuf:"bytes,21,opt,name=error,proto3" json:"error,omitempty"`
 	Failed bool   `protobuf:"varint,22,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The time of its last round, if that found nothing changed since latest, and so wrote no manifest.
-	Unchanged     int64 `protobuf:"fixed64,23,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged int64 `protobuf:"fixed64,23,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// Unless it is 0, partial manifests lead from since to here. The keys that they lack are within those of lacking, which has only bounds.
+	// Both need cluster version 4.
+	Ahead         int64     `protobuf:"fixed64,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Lacking       []*Cursor `protobuf:"bytes,25,rep,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +875,20 @@ func (x *BackupJob) GetUnchanged() int64 {
 		return x.Unchanged
 	}
 	return 0
+}
+
+func (x *BackupJob) GetAhead() int64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+func (x *BackupJob) GetLacking() []*Cursor {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
 }
 
 // BackupRound is a manifest that is being written.
@@ -1409,7 +1427,7 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\n" +
 	"BackupJobs\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\tR\astarted\"\x8f\x05\n" +
+	"\astarted\x18\x02 \x01(\tR\astarted\"\xd0\x05\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
@@ -1440,7 +1458,9 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\ttakeovers\x18\x14 \x01(\rR\ttakeovers\x12\x14\n" +
 	"\x05error\x18\x15 \x01(\tR\x05error\x12\x16\n" +
 	"\x06failed\x18\x16 \x01(\bR\x06failed\x12\x1c\n" +
-	"\tunchanged\x18\x17 \x01(\x10R\tunchanged\"k\n" +
+	"\tunchanged\x18\x17 \x01(\x10R\tunchanged\x12\x14\n" +
+	"\x05ahead\x18\x18 \x01(\x10R\x05ahead\x12)\n" +
+	"\alacking\x18\x19 \x03(\v2\x0f.seam.v1.CursorR\alacking\"k\n" +
 	"\vBackupRound\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\rR\x04done\x12\x14\n" +
@@ -1513,15 +1533,16 @@ var file_api_seampb_system_records_proto_depIdxs = []int32{
 	10, // 6: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
 	11, // 7: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
 	11, // 8: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
-	8,  // 9: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	10, // 10: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
-	5,  // 11: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	7,  // 12: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 9: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
+	8,  // 10: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	10, // 11: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	5,  // 12: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	7,  // 13: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }

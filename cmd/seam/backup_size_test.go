@@ -17,6 +17,7 @@ import (
 type followingJob struct {
 	Timestamp int64 `json:",string"`
 	Unchanged int64 `json:"unchanged_through,string"`
+	Partial   int64 `json:"partial_through,string"`
 	Error     string
 }
 

@@ -39,10 +39,12 @@ type backupJSON struct {
 	Error     string `json:"error,omitempty"`
 	// UnchangedThrough is a later time up to which nothing has been written since.
 	UnchangedThrough stamp `json:"unchanged_through,omitempty"`
+	// PartialThrough is a later time up to which it has the ranges that answer.
+	PartialThrough stamp `json:"partial_through,omitempty"`
 }
 
 func describeBackup(j *seampb.BackupJob) backupJSON {
-	b := backupJSON{j.To, stamp(j.Latest), j.LatestBytes, j.Latest != 0 && j.Latest == j.LatestFull, j.Follow, j.Active(), "", j.Error, 0}
+	b := backupJSON{j.To, stamp(j.Latest), j.LatestBytes, j.Latest != 0 && j.Latest == j.LatestFull, j.Follow, j.Active(), "", j.Error, 0, stamp(j.Ahead)}
 	if j.Covered() > j.Latest {
 		b.UnchangedThrough = stamp(j.Covered())
 	}

@@ -181,7 +181,7 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 			return err
 		}
 		if deletedFrom == 0 {
-			image, err = backup.Find(ctx, bucket, at)
+			image, err = backup.FindSpan(ctx, bucket, at, keys.Prefix(prefix))
 		} else {
 			image, err = backup.FindDeleted(ctx, bucket, deletedFrom, at)
 		}

@@ -12,7 +12,7 @@ import (
 func (n *Node) serveBackups() {
 	others := admin.New(nil, n.clientTLS())
 	n.backups = backupapi.New(backupapi.Config{
-		Addr: n.addr, System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID,
+		Addr: n.addr, System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID, Version: n.clusterVersion,
 		Directory: n.directory, Nodes: n.addresses, Connect: others.Conn, Logger: n.cfg.Logger,
 	})
 	seampb.RegisterBackupsServer(n.server.ForAdmins(), n.backups)

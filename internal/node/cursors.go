@@ -5,20 +5,11 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/serve/cursorapi"
 )
 
 func (n *Node) serveCursors() {
-	n.cursors = cursorapi.New(cursorapi.Config{
-		System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID,
-		Version: func() version.Version {
-			if in := n.instance.Load(); in != nil {
-				return in.version()
-			}
-			return 0
-		},
-	})
+	n.cursors = cursorapi.New(cursorapi.Config{System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID, Version: n.clusterVersion})
 	seampb.RegisterCursorsServer(n.server.RPC(), n.cursors)
 }
 

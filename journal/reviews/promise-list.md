@@ -211,3 +211,4 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P243 | A capture and the release of an expired hold never get the same money. | The packages' tests |
 | P244 | A transaction of 8,192 keys happens wholly or not at all. | *`TestPayrollIsOneTransaction`* |
 | P221 | A cursor keeps its span's history, and no other, until it is advanced, dropped or expired. Only its creator and an admin can change it. | *`TestStormsWithCursors`*, *`TestMergeKeepsToTheGCLimit`*, *`TestCursorKeepsOnlyItsPrefixForItsReader`* |
+| P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | *`TestBackupGoesOnBesideALostRange`* |

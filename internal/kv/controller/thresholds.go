@@ -40,7 +40,7 @@ func (ctl *Controller) raiseThresholds() bool {
 	case ctl.worthRaising(history):
 		h = cmp.Or(h, &wire.Thresholds{})
 		h.History = history
-	case ctl.worthRaising(min(aged, ctl.env.Cursors().Limit(ctl.desc().Span()))):
+	case ctl.worthRaising(min(aged, ctl.env.System.Copy.Load().SpanLimit(ctl.desc().Span()))):
 		ctl.env.System.HorizonWanted.Store(true)
 	}
 	if h != nil {
@@ -107,7 +107,7 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 	// and a monotonic clock that gains a little at a time ages the marks unseen. So the cluster's clock must agree.
 	t := &wire.Thresholds{Requests: min(expired, ctl.env.Peers.Ago(keep+grace+peers.Overrun)), RequestMarks: marks}
 	if c := ctl.env.System.Copy.Load(); c != nil { // a restore of an earlier time needs the records that have expired since
-		t.Requests = min(t.Requests, c.Uncopied())
+		t.Requests = min(t.Requests, c.Uncopied(), c.Lacking.Limit(ctl.desc().Span()))
 	}
 	if t.Requests > d.RequestThreshold {
 		t.Calls = ctl.env.Peers.Ago(grace)

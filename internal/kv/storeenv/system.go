@@ -26,7 +26,7 @@ func (e *Env) GCLimit(span keys.Span) int64 {
 	if c == nil {
 		return math.MaxInt64
 	}
-	return max(min(c.GCLimit(), c.Cursors.Limit(span)), e.Peers.Expired(system.Unpinnable))
+	return max(min(c.GCLimit(), c.SpanLimit(span)), e.Peers.Expired(system.Unpinnable))
 }
 
 // SystemStale reports whether the settings or the pins may have changed some time ago, unknown to the store.

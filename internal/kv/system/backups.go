@@ -49,21 +49,24 @@ func (c *Copy) Backup(to string) *seampb.BackupJob {
 
 // Schedule has a job begin whatever is due, at a time of the cluster's clock.
 func (c *Copy) Schedule(j *seampb.BackupJob, now int64) {
-	if j.Since < c.GCLimit() {
+	if j.Reached() < c.GCLimit() {
 		j.BreakChain()
 	}
 	if j.Full.GetTimestamp() < c.GCLimit() {
 		j.Full = nil
 	}
 	due := j.Wanted > j.Latest || j.Follow && now-j.Covered() >= int64(FollowEvery)
-	round := &seampb.BackupRound{Timestamp: seampb.Round(max(now, j.Wanted, j.Covered()+1))}
+	if j.Ahead != 0 && j.Follow {
+		due = now-j.Ahead >= int64(partialEvery)
+	}
+	round := &seampb.BackupRound{Timestamp: seampb.Round(max(now, j.Wanted, j.Covered()+1, j.Ahead+1))}
 	if j.Since != 0 && j.Changes == nil && due {
 		j.Changes = round
 	}
 	worth := max(minChainBytes, chainBytesPerFullByte*j.FullBytes)
 	long := j.ChainBytes >= worth || int64(j.ChainLength) >= min(max(worth/manifestBytes, minChainLength), maxChainLength)
 	switch wanted := j.WantedFull > j.LatestFull; {
-	case j.Full != nil:
+	case j.Full != nil, j.Ahead != 0:
 	case j.Since == 0 && (due || wanted):
 		j.Full, j.Progressed = round, now
 	case j.Since != 0 && (wanted && j.Since >= j.WantedFull || j.Follow && long):
@@ -84,7 +87,7 @@ func (c *Copy) Uncopied() int64 {
 
 // pinFor returns nil if the job has no history to keep, or has kept it for long enough.
 func (c *Copy) pinFor(j *seampb.BackupJob, now int64) *seampb.Pin {
-	from, lasts := j.Since, j.Pin
+	from, lasts := j.Reached(), j.Pin
 	if j.Full != nil {
 		from = j.Full.Timestamp
 	}

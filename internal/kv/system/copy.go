@@ -42,6 +42,8 @@ type Copy struct {
 	Cursors  Cursors
 	Horizon  int64
 	Backups  []*seampb.BackupJob
+	// Lacking keeps the history that backups have had to leave for later.
+	Lacking Cursors
 	// Compacted is the revision before which the etcd API serves no history.
 	Compacted int64
 	// Restored says that a replica which knows of no restore has missed one.
@@ -67,10 +69,12 @@ func Decode(r Records) (*Copy, error) {
 		return nil, err
 	}
 	compacted, _ := binary.Varint(r.Get(CompactedKey))
-	return &Copy{
+	c := &Copy{
 		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Cursors: pins.Cursors, Horizon: pins.Horizon, Backups: backups.Jobs,
 		Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
-	}, nil
+	}
+	c.Lacking = c.lacking()
+	return c, nil
 }
 
 // Compact returns the update that raises Compacted to a revision, or nil if it is no lower.

@@ -45,7 +45,7 @@ func (r *round) checkPlace(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if next := r.chain.nextLook.Load(); next != nil && time.Now().Before(*next) && !r.awaited && !r.name.Full() {
+	if next := r.chain.nextLook.Load(); next != nil && time.Now().Before(*next) && !r.awaited && !r.name.Full() && r.behind == 0 {
 		return nil
 	}
 	return r.requireAlone(ctx)
@@ -71,13 +71,16 @@ func (r *round) requireFiles(ctx context.Context) error {
 			if err := r.requirePlace(ctx); err != nil {
 				return err
 			}
-			return r.checkChain(ctx, r.name.Since)
+			return r.checkChain(ctx, r.parent())
 		} else if err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// parent is the time of the manifest that the round's changes rest on.
+func (r *round) parent() int64 { return cmp.Or(r.behind, r.name.Since) }
 
 // requirePlace makes sure that what this node sees is the cluster's place, and what the other nodes see too.
 func (r *round) requirePlace(ctx context.Context) error {
@@ -143,8 +146,8 @@ func (r *round) patrol(ctx context.Context) {
 	defer r.chain.patrolling.Store(false)
 	began := time.Now()
 	audit := backup.Audit{Cluster: r.cfg.ClusterID(), From: r.from, At: r.name.Timestamp, Thorough: began.Sub(r.chain.thoroughAt) >= thoroughEvery, Moved: func() {}}
-	if r.report(began).passed {
-		audit.At = r.name.Since
+	if rep := r.report(began); rep.passed || len(rep.holes) > 0 {
+		audit.At = r.parent()
 	}
 	if _, err := r.chain.Check(ctx, r.bucket, audit); err != nil {
 		r.chain.suspect.Store(true)

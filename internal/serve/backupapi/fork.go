@@ -215,6 +215,8 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
 			return unproven, err
 		}
 		return thisCluster, nil
+	case q.behind != 0 && n.Timestamp > q.latest && !slices.Contains(q.partials, n) && q.authors.OfPlace(m, q.to):
+		return aCopy, nil // the author has had rounds that left no manifest, so its times do not tell
 	case q.authors.Of(m) != nil:
 		return thisCluster, nil
 	case q.authors.Disown(m):

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -137,7 +138,7 @@ func nameOf(j *seampb.BackupJob, r *seampb.BackupRound) backup.Name {
 	if r == j.Full {
 		return backup.Name{Timestamp: r.Timestamp}
 	}
-	return backup.Name{Since: j.Since, Timestamp: r.Timestamp}
+	return backup.Name{Since: j.Reached(), Timestamp: r.Timestamp}
 }
 
 // follow starts the rounds that the record names, and stops any others.
@@ -166,6 +167,8 @@ func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob
 	}
 	if name.Full() {
 		r.from = name.Timestamp
+	} else if j.Ahead != 0 {
+		r.behind = j.Since
 	}
 	go func() { // nothing waits for it, as its place may hang
 		defer cancel()
@@ -197,6 +200,8 @@ type report struct {
 	// passed is set if it has ended with no manifest, as nothing had changed.
 	ended, passed bool
 	err           error
+	// holes are set if it has ended with a partial manifest.
+	holes []keys.Span
 	// turns is how many nodes could try the place.
 	turns uint32
 }
@@ -216,6 +221,8 @@ func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) 
 	}
 	switch name := nameOf(j, r); {
 	case !rep.ended:
+	case rep.err == nil && len(rep.holes) > 0:
+		system.GoAhead(j, rep.holes)
 	case rep.err == nil && rep.passed:
 		j.Pass()
 	case rep.err == nil && !rep.awaited && j.Latest < j.Wanted && j.Wanted <= name.Timestamp:

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,11 @@ type round struct {
 	restsOn []string
 	// from and latest are the times of the job's latest full backup and latest manifest.
 	from, latest int64
+	// behind is where its job's last whole manifest ends, if partials lie between that and the round. Otherwise it is 0.
+	behind   int64
+	partials []backup.Name
+	// completing is the round that fills in one of those.
+	completing atomic.Pointer[round]
 	// awaited is set if a command waits for the round, and following if its job follows.
 	awaited, following bool
 	// unproven is set unless the job follows and has written a full backup. It may then claim an empty place that other nodes see too.
@@ -75,6 +81,9 @@ type round struct {
 var errStalled = status.Error(codes.Unavailable, "it has written nothing for too long: the place or some range does not answer")
 
 func (r *round) report(now time.Time) report {
+	if rest := r.completing.Load(); rest != nil && rest.report(now).err == nil {
+		r.moved()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.state.ended && now.Sub(r.movedAt) > tempoOf(r.name).stall {
@@ -111,7 +120,9 @@ func (r *round) run(ctx context.Context) (err error) {
 	if r.bucket, err = r.open(r.to); err != nil {
 		return err
 	}
-	if err := r.checkPlace(ctx); err != nil {
+	if err := r.listPartials(ctx); err != nil {
+		return cmp.Or(r.checkPlace(ctx), err)
+	} else if err := r.checkPlace(ctx); err != nil {
 		return err
 	}
 	var copied []*backup.Span
@@ -120,14 +131,35 @@ func (r *round) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if partial, err := r.copyAll(ctx, copied, r.awaitRanges); err != nil {
+		return err
+	} else if partial {
+		return r.finishPartial(ctx)
+	}
+	return r.finish(ctx)
+}
+
+// readBounds has the ranges that need an entry in their logs get those side by side, and not in turn from the tasks.
+func (r *round) readBounds(ctx context.Context, spans []keys.Span) error {
+	return client.ReadBoundsOf(ctx, r.cfg.Cluster, r.name.Timestamp, spans...)
+}
+
+// copyAll has the keys written that some spans leave out, but for any holes that await finds.
+func (r *round) copyAll(ctx context.Context, copied []*backup.Span, await func(context.Context, []keys.Span) ([]*backup.Span, error)) (partial bool, _ error) {
 	if !r.name.Full() {
 		tally := client.CloseIdle(ctx, r.cfg.Cluster, keys.Span{}, r.name.Since, r.name.Timestamp)
 		r.idleRuns, r.idleThresholds = tally.Runs(), tally.Thresholds
 	}
-	// A range that is to be read may need an entry in its log. They get those side by side here, and not in turn from the tasks.
-	if err := client.ReadBoundsOf(ctx, r.cfg.Cluster, r.name.Timestamp, r.idleRuns.Rest(keys.Span{})...); err != nil {
-		return err
+	var busy []keys.Span
+	for _, gap := range backup.Gaps(copied) {
+		busy = append(busy, r.idleRuns.Rest(gap)...)
 	}
+	holes, err := await(ctx, busy)
+	if err != nil {
+		return false, err
+	}
+	copied = append(copied, holes...)
+	slices.SortFunc(copied, func(a, b *backup.Span) int { return bytes.Compare(a.Start, b.Start) })
 	nodes := max(len(r.cfg.Nodes()), 1)
 	tasks := r.divide(backup.Gaps(copied), nodes)
 	r.add(copied, 0, len(tasks))
@@ -137,10 +169,7 @@ func (r *round) run(ctx context.Context) (err error) {
 	for _, task := range tasks {
 		g.Go(func() error { return r.copy(tasksCtx, task) })
 	}
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	return r.finish(ctx)
+	return len(holes) > 0, g.Wait()
 }
 
 // divide cuts spans at the bounds of ranges, as far as the node has heard of them. A full backup's task has ranges of one copyset.
@@ -320,31 +349,39 @@ func (r *round) finish(ctx context.Context) error {
 		return err
 	} else if err := r.checkPlace(ctx); err != nil { // it may have been emptied meanwhile
 		return err
+	} else if err := r.completePartials(ctx); err != nil {
+		return err
 	}
 	c, err := r.cfg.System.Read(ctx, "")
 	if err != nil {
 		return err
 	}
 	r.noteWriting(c)
+	existed, err := r.write(ctx, c)
+	if err != nil {
+		return err
+	} else if err := r.lookAgain(ctx); err != nil {
+		return err
+	}
+	return r.confirm(ctx, existed || r.behind != 0)
+}
+
+// write reports whether the manifest was there already. An earlier owner's holds the same data, if it is whole.
+func (r *round) write(ctx context.Context, c *system.Copy) (existed bool, err error) {
 	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans}
 	if m.RequestKeep, err = r.requestKeep(c); err != nil {
-		return err
+		return false, err
 	}
 	if err := r.sign(ctx, c, m); err != nil {
-		return err
+		return false, err
 	}
 	m.System = slices.DeleteFunc(backedUp(c), func(record *seampb.SystemRecord) bool { return !r.name.Full() && r.audit.has(record.Key) })
-	err = backup.WriteManifest(ctx, r.bucket, m)
-	existed := errors.Is(err, fs.ErrExist) // an earlier owner's holds the same data, if it is whole
-	if err != nil && !existed {
-		return err
+	if err = backup.WriteManifest(ctx, r.bucket, m); errors.Is(err, fs.ErrExist) {
+		return true, nil
 	} else if err == nil && !r.name.Full() {
 		r.audit.note(c.Records)
 	}
-	if err := r.lookAgain(ctx); err != nil {
-		return err
-	}
-	return r.confirm(ctx, existed)
+	return false, err
 }
 
 // requestKeep is the node's under c, which may be newer than the store's copy.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/kv/system"
@@ -45,6 +46,7 @@ type Config struct {
 	// Store fails unless the store is running, and in a cluster.
 	Store     func() (systemapi.Store, error)
 	ClusterID func() string
+	Version   func() version.Version
 	Directory *directory.Table
 	Nodes     func() []*seampb.Address
 	Connect   func(addr string) (*grpc.ClientConn, error)

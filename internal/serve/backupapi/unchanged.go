@@ -42,7 +42,7 @@ func (l *lastManifest) has(c *system.Copy) bool {
 
 // pass ends a round that need write no manifest.
 func (r *round) pass(ctx context.Context) (passed bool, _ error) {
-	if !r.following || r.awaited || r.chain.suspect.Load() {
+	if !r.following || r.awaited || r.behind != 0 || r.chain.suspect.Load() {
 		return false, nil
 	}
 	last := r.followsQuietly()

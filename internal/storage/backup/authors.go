@@ -98,6 +98,12 @@ func (all *Authors) Of(m *Manifest) *Author {
 	return nil
 }
 
+// OfPlace reports whether a manifest's author is among them, and has given its place some name.
+func (all *Authors) OfPlace(m *Manifest, place string) bool {
+	w := all.Of(m)
+	return w != nil && w.writesTo(place)
+}
+
 // Disown reports whether a manifest's author had surely not been recorded.
 func (all *Authors) Disown(m *Manifest) bool {
 	return all != nil && m.Author != 0 && all.Of(m) == nil && m.Timestamp > all.Forgotten

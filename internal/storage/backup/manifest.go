@@ -22,6 +22,10 @@ func (m *Manifest) Name() Name { return Name{m.Since, m.Timestamp} }
 
 // WriteManifest completes a backup. It puts the spans in order. If its name is taken, the error wraps fs.ErrExist.
 func WriteManifest(ctx context.Context, b Bucket, m *Manifest) error {
+	return writeManifest(ctx, b, m.Name().File(), m)
+}
+
+func writeManifest(ctx context.Context, b Bucket, file string, m *Manifest) error {
 	slices.SortFunc(m.Spans, func(x, y *Span) int { return bytes.Compare(x.Start, y.Start) })
 	if err := m.validate(); err != nil {
 		return err
@@ -33,7 +37,7 @@ func WriteManifest(ctx context.Context, b Bucket, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	return b.Create(ctx, m.Name().File(), func(w io.Writer) error {
+	return b.Create(ctx, file, func(w io.Writer) error {
 		_, err := w.Write(encoded)
 		return err
 	})
@@ -76,7 +80,10 @@ func readAll(ctx context.Context, b Bucket, name string) ([]byte, error) {
 
 // ReadNamed returns one manifest.
 func ReadNamed(ctx context.Context, b Bucket, n Name) (*Manifest, error) {
-	name := n.File()
+	return readManifest(ctx, b, n.File(), n)
+}
+
+func readManifest(ctx context.Context, b Bucket, name string, n Name) (*Manifest, error) {
 	encoded, err := readAll(ctx, b, name)
 	if err != nil {
 		return nil, err

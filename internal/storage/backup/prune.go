@@ -33,7 +33,7 @@ func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error)
 	// The files of later times are most of a place, and none of them can go.
 	var files []string
 	last := slices.MaxFunc(append(slices.Clone(plan.unneeded), plan.oldest), Name.compare)
-	for _, prefix := range []string{dataPrefix, manifestPrefix} {
+	for _, prefix := range []string{partialPrefix, dataPrefix, manifestPrefix} {
 		some, err := b.First(ctx, prefix, prefix+justBefore(last.Timestamp+1), math.MaxInt)
 		if files = append(files, some...); err != nil {
 			return deleted, err
@@ -41,6 +41,9 @@ func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error)
 	}
 	left := manifestsAmong(files)
 	files = slices.DeleteFunc(files, func(file string) bool {
+		if n, _, ok := nameIn(file, partialPrefix); ok {
+			return n.compare(plan.oldest) >= 0
+		}
 		n, rest, ok := nameIn(file, dataPrefix)
 		if !ok {
 			n, rest, ok = nameIn(file, manifestPrefix) // whose writer was killed

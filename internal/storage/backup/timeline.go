@@ -79,9 +79,11 @@ func ListManifests(ctx context.Context, b Bucket) ([]Name, error) {
 	return manifestsAmong(files), err
 }
 
-func manifestsAmong(files []string) (names []Name) {
+func manifestsAmong(files []string) []Name { return namesAmong(files, manifestPrefix) }
+
+func namesAmong(files []string, prefix string) (names []Name) {
 	for _, file := range files {
-		if n, rest, ok := nameIn(file, manifestPrefix); ok && rest == "" {
+		if n, rest, ok := nameIn(file, prefix); ok && rest == "" {
 			names = append(names, n)
 		}
 	}

@@ -136,6 +136,10 @@ type entry interface {
 }
 
 func (w *Writer) append(field protowire.Number, e entry) {
+	if w.offset == 0 && len(w.plain) == 0 { // a folder creates the file now, and not only once a chunk is full
+		_, err := w.out.Write(nil)
+		w.admit(err)
+	}
 	key, size, full := e.GetKey(), e.SizeVT(), chunkBytes
 	if w.check.span.Since != 0 {
 		full = changesChunkBytes

@@ -1,0 +1,98 @@
+package backup
+
+// While some ranges do not answer, a following job writes partial manifests, whose doubtful spans are holes. They are in no timeline.
+// Once the ranges are back, each is completed as the manifest of the same name (R42).
+
+import (
+	"context"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/seamkv/seam/internal/base/keys"
+)
+
+const partialPrefix = "partial-"
+
+func (n Name) partialFile() string { return partialPrefix + n.String() }
+
+// Hole returns the span that stands for some keys which a partial manifest lacks.
+func (n Name) Hole(span keys.Span) *Span {
+	return &Span{Start: span.Start, End: span.End, Since: n.Since, Timestamp: n.Timestamp, Doubtful: true}
+}
+
+// Holes returns the keys that a partial manifest lacks, in order.
+func (m *Manifest) Holes() (holes []keys.Span) {
+	for _, s := range m.Spans {
+		if s.Doubtful {
+			holes = append(holes, s.Bounds())
+		}
+	}
+	return holes
+}
+
+// WritePartial is WriteManifest for one that has holes.
+func WritePartial(ctx context.Context, b Bucket, m *Manifest) error {
+	return writeManifest(ctx, b, m.Name().partialFile(), m)
+}
+
+// ReadPartial is ReadNamed for such a one.
+func ReadPartial(ctx context.Context, b Bucket, n Name) (*Manifest, error) {
+	return readManifest(ctx, b, n.partialFile(), n)
+}
+
+func listPartials(ctx context.Context, b Bucket, after int64) ([]Name, error) {
+	files, err := b.Survey(ctx, partialPrefix, partialPrefix+justBefore(after+1))
+	return namesAmong(slices.Collect(maps.Keys(files)), partialPrefix), err
+}
+
+// PartialsBetween returns those that lead from one time to another, in order. It goes back from the later, so it
+// takes none that a copy of the cluster wrote. If one is missing, the error wraps fs.ErrNotExist.
+func PartialsBetween(ctx context.Context, b Bucket, since, through int64) (chain []Name, _ error) {
+	names, err := listPartials(ctx, b, since)
+	for err == nil && through > since {
+		n, found := Timeline(names).Ending(through)
+		if chain, through = append(chain, n), n.Since; !found || through < since {
+			err = &fs.PathError{Op: "list", Path: partialPrefix + "*", Err: fs.ErrNotExist}
+		}
+	}
+	slices.Reverse(chain)
+	return chain, err
+}
+
+// FindSpan is Find for an image of which only one span will be read. Past the place's newest manifest, it goes on with the partial ones that have all of that.
+func FindSpan(ctx context.Context, b Bucket, at int64, span keys.Span) (*Image, error) {
+	names, err := ListManifests(ctx, b)
+	if err != nil || len(names) == 0 || names[len(names)-1].Timestamp >= at && at != 0 {
+		return Find(ctx, b, at)
+	}
+	im, err := Find(ctx, b, 0)
+	if err != nil || im.at == 0 {
+		return Find(ctx, b, at)
+	}
+	partials, err := listPartials(ctx, b, im.at)
+	if err != nil {
+		return nil, err
+	}
+	next := map[int64][]Name{}
+	for _, n := range partials {
+		next[n.Since] = append(next[n.Since], n)
+	}
+	for len(next[im.at]) == 1 && (at == 0 || im.at < at) {
+		m, err := ReadPartial(ctx, b, next[im.at][0])
+		if err != nil {
+			return nil, err
+		} else if err := sameCluster(im.base, m); err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(m.Holes(), span.Overlaps) {
+			break
+		}
+		im.changes, im.at, im.spare = append(im.changes, m), m.Timestamp, nil
+	}
+	if at > im.at {
+		return Find(ctx, b, at)
+	} else if at != 0 {
+		im.at = at
+	}
+	return im, nil
+}
