@@ -22,7 +22,7 @@ func (*withRequestIDs) Wall() int64         { return 1 }
 func (*withRequestIDs) Mono() time.Duration { return 1 }
 
 func TestRequestIDsAgeOnlyUnderFreshSettings(t *testing.T) {
-	r := &withRequestIDs{fake{state: rangestate.State{RangeState: &wire.RangeState{}}}}
+	r := &withRequestIDs{fake{state: rangestate.State{RangeState: &wire.RangeState{Range: new(seampb.Descriptor)}}}}
 	env := &storeenv.Env{Peers: peers.NewTable(1, 1, 1, r)}
 	env.SetSettings(new(settings.Default()))
 	ctl := New(Config{Env: env, Clock: new(storeenv.NewAlarm(r, nil)), Range: r, Meter: &Meter{}})
@@ -49,7 +49,7 @@ func (*clock) OnlyMachine() bool     { return true }
 func TestRequestIDsOutlastTheirTimeUntilABackupHasThem(t *testing.T) {
 	r := new(clock)
 	uncopied, closed := r.Wall()-int64(100*time.Hour), r.Wall()-int64(50*time.Hour)
-	r.state = rangestate.State{RangeState: &wire.RangeState{RequestMarks: []*wire.AgeMark{{Closed: closed, Age: int64(50 * time.Hour)}}}}
+	r.state = rangestate.State{RangeState: &wire.RangeState{Range: new(seampb.Descriptor), RequestMarks: []*wire.AgeMark{{Closed: closed, Age: int64(50 * time.Hour)}}}}
 	env := &storeenv.Env{Peers: peers.NewTable(1, 1, 1, r)}
 	env.SetSettings(new(settings.Default()))
 	env.Peers.Place(r)
