@@ -58,6 +58,8 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [system-keyspace](decisions/system-keyspace.md) | Where does a cluster keep its settings and audit trail, when users may have any key? |
 | [pins](decisions/pins.md) | How is history kept for a reader, without a request ever waiting for that? |
 | [cursors](decisions/cursors.md) | How is one span's history kept for a reader that is away? |
+| [archives](decisions/archives.md) | How does a command move a prefix out, beside late writers, and survive being killed? |
+| [backups-at-size](decisions/backups-at-size.md) | How does a following backup keep its place small, and go on beside a lost range? |
 | [halting](decisions/halting.md) | What does a replica do with an entry that it cannot apply? |
 | [looking-after-itself](decisions/looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 

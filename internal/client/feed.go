@@ -323,7 +323,7 @@ var pieceEnded = new(seampb.Response)
 
 func (r *feedRound) fits(bytes int64) bool {
 	return r.hold(bytes, func(a Account, more int64) bool {
-		return (bytes <= smallRoundBytes || r.c.feedsHold.Load()+more <= a.Limit()/feedsShare) && a.TakeSpare(more)
+		return (bytes+r.large <= smallRoundBytes || r.c.feedsHold.Load()+more <= a.Limit()/feedsShare) && a.TakeSpare(more)
 	})
 }
 

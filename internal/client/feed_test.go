@@ -56,3 +56,28 @@ func TestStalledFeedsLeaveMemoryToSpare(t *testing.T) {
 		t.Errorf("%d bytes are still held, and %d counted", pool.Used(), c.feedsHold.Load())
 	}
 }
+
+func TestPagesOfABusyRangeGrowWithinTheFeedsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 1)
+		c, span := f.warm(Config{}), keys.Only([]byte("k"))
+		for held, want := range map[int64]uint32{0: feedPageBytes + feedLargestPage, 256 << 20: feedPageBytes} {
+			var asked []uint32
+			f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+				asked = append(asked, req.Read.MaxBytes)
+				return &seampb.Response{Changes: &seampb.Changes{More: len(asked) < 6, Next: span.Start}}
+			})
+			account := memory.NewPool(256<<20, 1).Open("client", false, func() {}, time.Now())
+			account.Charge(held)
+			r := &feedRound{c: c, account: account, slots: make(chan struct{}, 1)}
+			r.Round = feed.After(1, span, false).Begin(2, r.fits)
+			r.slots <- struct{}{}
+			if _, err := r.read(testContext(t), span); err != nil || asked[0] != feedPageBytes || asked[5] > want || asked[5] < want/2 {
+				t.Errorf("with %d bytes held it asked for %v: %v", held, asked, err)
+			}
+			if r.release(); account.Held() != held || r.large != 0 {
+				t.Errorf("%d bytes were not given back", account.Held()-held)
+			}
+		}
+	})
+}

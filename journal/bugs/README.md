@@ -294,6 +294,7 @@ Most were found by second readers who tried to break those fixes, and by [the ch
 | [A coordinator tried homes that had no majority](bug-home-without-a-majority.md) | |
 | [A voter that had missed a split waited for gossip](bug-missed-split-waited-for-gossip.md) | |
 | [Stalled watchers starved other clients](bug-stalled-watchers-starved-others.md) | |
+| [An etcd watcher did not get past an archival](bug-watcher-at-an-archival.md) | |
 | [A write could commit at the `Now` before it](bug-write-at-an-earlier-now.md) | |
 | [A backlog of transactions kept itself alive by its retries](bug-retries-of-a-backlog.md) | |
 | [A response that could never fit was made again for ever](bug-response-made-again-for-ever.md) | |

@@ -96,3 +96,18 @@ func TestIdleWatchesAreToldWhereToResumeBeforeALargeRevision(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeRevisionKeepsTheNextOutOfItsOutbox(t *testing.T) {
+	withFakeFeed(t, func(t *testing.T, f *fakeFeed) {
+		s := f.beginLarge()
+		f.watches.mu.Lock()
+		for w := range f.watches.readers[topic{start: "a", end: "z"}][0].watches {
+			if w.stream.takeRoom(fakePool / 2) {
+				t.Error("the outbox counts as empty, and takes what the large revision's feed needs")
+			}
+		}
+		f.watches.mu.Unlock()
+		for s.next().Fragment {
+		}
+	})
+}
