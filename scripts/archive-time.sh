@@ -24,7 +24,7 @@ before=$("$seam" export --prefix ledger/1/ | sha256sum)
 echo "archiving: $(traffic --reuse --duration 10s)" &
 beside=$!
 sleep 1
-TIMEFORMAT='took %R s, and %U s of CPU'
+TIMEFORMAT='took %R s'
 time "$seam" archive --prefix ledger/1/ --to "$to" ${ARCHIVE_RATE:+--rate "$ARCHIVE_RATE"}
 wait $beside
 time [ "$("$seam" archive cat --from "$to" --prefix ledger/1/ | sha256sum)" = "$before" ]

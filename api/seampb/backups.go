@@ -16,7 +16,9 @@ func (j *BackupJob) Active() bool {
 }
 
 // BreakChain makes the job's next backup a full one.
-func (j *BackupJob) BreakChain() { j.Since, j.Parent, j.Changes, j.Ahead, j.Lacking = 0, "", nil, 0, nil }
+func (j *BackupJob) BreakChain() {
+	j.Since, j.Parent, j.Changes, j.Ahead, j.Lacking = 0, "", nil, 0, nil
+}
 
 // Reached is the time at which the job's next round of changes begins, or 0.
 func (j *BackupJob) Reached() int64 { return max(j.Since, j.Ahead) }

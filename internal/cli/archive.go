@@ -16,7 +16,7 @@ import (
 	"github.com/seamkv/seam/internal/storage/place"
 )
 
-// defaultArchiveRate moves a million keys in 17 s. With no limit that takes about 3 s, and other requests wait longer (journal/decisions/archives.md).
+// defaultArchiveRate moves a million keys in 18 s. With no limit that takes about 3 s, and other requests wait longer (journal/decisions/archives.md).
 const defaultArchiveRate = 60_000
 
 // archiveJSON is the result of "seam archive".

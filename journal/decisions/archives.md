@@ -39,5 +39,14 @@ A coordinator of 0.3 would drop the flag in silence, so the command refuses unti
 | machine | `--rate` | archive | `cat` | write p99, calm and beside it | read p99 |
 | --- | --: | --: | --: | --: | --: |
 | four busy cores for everything, at 5,000 requests a second; pieces of 16,384 keys | none | 3.6 s | 2.6 s | 7.5, 24.8 ms | 3.7, 12.9 ms |
+| 32 quiet cores for everything, at 250,000 requests a second; pieces of 4,096 | 60,000 | 18.4 s | 3.0 s | 8.4, 7.8 ms | 4.8, 4.8 ms |
+| | 60,000 | 18.3 s | 2.6 s | 6.5, 7.7 ms | 4.1, 4.7 ms |
+| | 60,000 | 18.3 s | 2.5 s | 8.6, 7.3 ms | 4.6, 4.5 ms |
+| | 35,000 | 31.2 s | 2.8 s | 6.6, 7.8 ms | 4.1, 4.3 ms |
+| | none | 3.4 s | 2.8 s | 6.8, 8.5 ms | 4.2, 5.4 ms |
+| | none | 3.1 s | 2.7 s | 7.2, 7.8 ms | 4.4, 4.9 ms |
+
+Those cores waited at most 7 s for the host. With no limit the archival fills only a third of the 10 s that are measured, and still takes the reads past their 5 ms once. So the default is 60,000.
+It was not run beside the whole job, with its 550,000 requests a second and its faults.
 
 In the scenario `archive`, 90 s of faults let 3 runs finish and cut 143 short. They deleted 10,902 keys, each of which the archive had in just that version.

@@ -22,7 +22,7 @@ import (
 // A feed sees what each archival deleted, and the archive must have just that version.
 func archiveScript(full bool) Script {
 	duration := sized(full, 90*time.Second, 10*time.Second)
-	names := []string{"kill", "kill-majority", "kill-all", "flap", "stop", "pause", "wipe", "partition", "mute", "deafen"}
+	names := sized(full, []string{"kill", "kill-majority", "kill-all", "flap", "stop", "pause", "wipe", "partition", "mute", "deafen"}, []string{"kill", "pause"})
 	return Script{nodes: 4, settings: override(StormSettings, []string{"history.keep=5m"}), play: func(r *run) error {
 		c, err := client.New(client.Config{Endpoints: r.endpoints, TLS: r.secure, Insecure: r.secure == nil})
 		if err != nil {
