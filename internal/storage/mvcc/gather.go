@@ -48,8 +48,11 @@ var urges = [...]struct{ tallyAt, emptiedAt int64 }{
 const (
 	// A file is small below one part in smallShare of the usual size. Those are joined once there are fewSmall.
 	smallShare, fewSmall = 8, 16
-	// So many more small files are worth a tally, or a quarter of all the files if that is more.
-	manySmall = 128
+	// Each flush scatters its values over the keys, so a span's come to lie in ever more files. A file is thin if it has
+	// under one part in thinShare of each stretch of values that it is in. Thin files are joined as small ones are.
+	thinShare, stretchesPerFile = 256, 16
+	// So many more files are worth a tally, or an eighth of them all if that is more.
+	manyFiles = 128
 )
 
 // gathering is what the engine knows of its dead values.
@@ -59,15 +62,16 @@ type gathering struct {
 	// spared is how many of those the last tally left, which had the urge tallied.
 	spared  atomic.Int64
 	tallied atomic.Uint32
+	// files is about how many files it was to leave.
+	files atomic.Int64
 	// stored is what the steps have of these. The receipts' lock guards it.
 	stored []byte
 
 	// mu is held by whoever gathers, and guards the rest.
 	mu sync.Mutex
-	// small is how many small files the last tally left, and written is as Reclaim was last told.
-	small   int
+	// written is as Reclaim was last told.
 	written int64
-	// chosen is the files that it found worth emptying, and are not empty yet. The first round of them are being emptied.
+	// chosen is the files that the last tally found worth emptying, and are not empty yet. The first round of them are being emptied.
 	chosen []*usage
 	round  int
 }
@@ -80,8 +84,11 @@ func (g *gathering) store(b *pebble.Batch, valueBytes int64) {
 	if valueBytes == 0 && g.stored == nil { // an earlier release may yet open the folder
 		return
 	}
-	var room [2*binary.MaxVarintLen64 + 1]byte
-	note := binary.AppendUvarint(binary.AppendUvarint(append(room[:0], byte(g.tallied.Load())), uint64(g.dead.Load())), uint64(g.spared.Load()))
+	var room [3*binary.MaxVarintLen64 + 1]byte
+	note := append(room[:0], byte(g.tallied.Load()))
+	for _, count := range []*atomic.Int64{&g.dead, &g.spared, &g.files} {
+		note = binary.AppendUvarint(note, uint64(count.Load()))
+	}
 	if !bytes.Equal(note, g.stored) {
 		g.stored = append(g.stored[:0], note...)
 		_ = b.Set(appendReceiptKey(nil, kindDeadValues, 0), g.stored, nil) // a batch with no index cannot fail
@@ -93,6 +100,7 @@ func (g *gathering) recall(note []byte) {
 	g.tallied.Store(uint32(d.number()))
 	g.dead.Store(d.number())
 	g.spared.Store(d.number())
+	g.files.Store(d.number())
 	g.stored = bytes.Clone(note)
 }
 
@@ -107,16 +115,16 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 		u = whileQuiet
 	}
 	g.written = written
-	dead, files := g.dead.Load()-g.chosenDead(), e.values.InUse()
+	dead, files := g.dead.Load()-g.chosenDead(), int64(e.values.Count())
 	if uint32(u) <= g.tallied.Load() {
 		dead -= g.spared.Load()
 	}
-	if len(files) == 0 {
+	if files == 0 {
 		return nil
 	}
 	all, _ := e.space.weighTables()
 	enough := max(all/urges[u].tallyAt, e.opts.MemTableBytes/256)
-	cluttered := len(g.chosen) == 0 && e.countSmall(files) >= g.small+max(manySmall, len(files)/4)
+	cluttered := len(g.chosen) == 0 && files >= g.files.Load()+max(manyFiles, files/8)
 	if min(dead, e.values.Bytes()) >= enough || cluttered {
 		if err := e.choose(ctx, u); err != nil {
 			return err
@@ -135,17 +143,11 @@ func (e *Engine) Gather(ctx context.Context) error {
 	return e.emptyChosen(ctx)
 }
 
-func (e *Engine) isSmall(info valuefile.Info) bool {
-	return info.Size < e.opts.valueFileBytes()/smallShare
-}
+func (e *Engine) stretchBytes() int64 { return e.opts.valueFileBytes() / stretchesPerFile }
 
-func (e *Engine) countSmall(files []valuefile.Info) (small int) {
-	for _, info := range files {
-		if e.isSmall(info) {
-			small++
-		}
-	}
-	return small
+// standsAlone is false for a file that is small or thin.
+func (e *Engine) standsAlone(f *usage) bool {
+	return f.Size >= e.opts.valueFileBytes()/smallShare && f.live*thinShare >= f.stretches*e.stretchBytes()
 }
 
 // A usage is what a tally found of a file. Its pointers are from first through last, which are stored keys.
@@ -153,6 +155,8 @@ type usage struct {
 	valuefile.Info
 	live        int64
 	first, last []byte
+	// It has values in so many stretches, of which the last has that number.
+	stretches, stretch int64
 }
 
 func (u *usage) dead() int64 { return u.Size - u.live }
@@ -169,15 +173,17 @@ func (e *Engine) choose(ctx context.Context, u urge) error {
 		return err
 	}
 	var spared int64
-	g.chosen, g.round, g.small = nil, 0, e.countSmall(e.values.InUse())
-	joined := g.small >= fewSmall
+	var copied int64
+	g.chosen, g.round = nil, 0
+	joined := len(slices.DeleteFunc(slices.Clone(files), e.standsAlone)) >= fewSmall
 	for _, f := range files {
-		if f.dead()*urges[u].emptiedAt < f.Size && !(joined && e.isSmall(f.Info)) {
+		if f.dead()*urges[u].emptiedAt < f.Size && (!joined || e.standsAlone(f)) {
 			spared += f.dead()
-		} else if g.chosen = append(g.chosen, f); e.isSmall(f.Info) {
-			g.small--
+		} else {
+			g.chosen, copied = append(g.chosen, f), copied+f.live
 		}
 	}
+	g.files.Store(int64(e.values.Count()-len(g.chosen)) + copied/e.opts.valueFileBytes())
 	// The emptiest come first, as they make room for the rest.
 	slices.SortStableFunc(g.chosen, func(a, b *usage) int {
 		return cmp.Compare(float64(a.live)/float64(a.Size), float64(b.live)/float64(b.Size))
@@ -266,11 +272,15 @@ func (e *Engine) tally(ctx context.Context) (files []*usage, err error) {
 		byNumber[info.Number] = files[len(files)-1]
 	}
 	e.flusher.mu.Unlock()
-	for from := []byte{dataPrefix}; from != nil; {
+	var passed int64
+	for from, stretchBytes := []byte{dataPrefix}, e.stretchBytes(); from != nil; {
 		from, err = e.eachPointer(from, []byte{dataPrefix + 1}, func(stored []byte, p valuefile.Pointer) bool {
 			if f := byNumber[p.File]; f != nil {
 				if f.live == 0 {
 					f.first = bytes.Clone(stored)
+				}
+				if passed += p.RecordBytes(); f.live == 0 || passed >= (f.stretch+1)*stretchBytes {
+					f.stretches, f.stretch = f.stretches+1, passed/stretchBytes
 				}
 				f.live, f.last = f.live+p.RecordBytes(), append(f.last[:0], stored...)
 			}

@@ -29,7 +29,7 @@ func blocksFor(t *testing.T, e *Engine, n int, lookUp func(i int)) float64 {
 func starve(t *testing.T, e *Engine) {
 	budget := e.Metrics().TableBytes/50/4 + e.Metrics().TableBytes/1024
 	e.tables.Close()
-	e.tables = pointread.NewTables(pointread.TablesConfig{FS: e.disk, Dir: e.dir, EngineID: e.key, Options: e.tuning, TimestampOf: timestampOf, SummaryBytes: budget})
+	e.tables = pointread.NewTables(pointread.TablesConfig{FS: e.disk, Dir: e.dir, EngineID: e.key, Options: e.tuning, TimestampOf: timestampOf, SummaryBytes: budget, EachAtOnce: eachAtOnce})
 	e.Tidy()
 	e.Tidy()
 	equal(t, e.Metrics().SummaryBytes <= budget, true)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/enginefs"
@@ -26,7 +27,7 @@ func newEngine(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) *En
 	e.tuning, e.behind.opts = e.pebbleOptions(), &e.opts
 	e.tables = pointread.NewTables(pointread.TablesConfig{
 		FS: disk, Dir: dir, EngineID: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },
-		SummaryBytes: opts.summaryBytes(),
+		SummaryBytes: opts.summaryBytes(), EachAtOnce: eachAtOnce,
 	})
 	e.values = valuefile.NewFiles(valuefile.Config{FS: disk, Dir: dir, EngineID: key, Failure: e.failure, FileBytes: opts.valueFileBytes()})
 	return e
@@ -215,6 +216,21 @@ func prove(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (stamp 
 		err = errors.Join(cmp.Or(e.err(), err), e.closePebble())
 	}
 	return e.RecoveredStamp(), err
+}
+
+// openedAtOnce is how many files a start reads at a time. It reads little of each, so it waits for the disk.
+const openedAtOnce = 16
+
+// eachAtOnce calls fn for each number below n, and returns the error of the lowest that has one.
+func eachAtOnce(n int, fn func(i int) error) error {
+	var group errgroup.Group
+	group.SetLimit(openedAtOnce)
+	errs := make([]error, n)
+	for i := range n {
+		group.Go(func() error { errs[i] = fn(i); return nil })
+	}
+	_ = group.Wait() // errs has them
+	return cmp.Or(errs...)
 }
 
 // openError calls a bad table damage whoever met it, which may be one of Pebble's goroutines.

@@ -19,14 +19,16 @@ func (e *Engine) checkTwins() error {
 	if err != nil {
 		return err
 	}
-	for _, t := range slices.Concat(levels...) {
+	tables := slices.Concat(levels...)
+	return eachAtOnce(len(tables), func(i int) error {
+		t := tables[i]
 		if found, err := e.isOwn(t); err != nil {
 			return fmt.Errorf("%s: %w", e.pathOf(t), err)
 		} else if !found {
 			return fmt.Errorf("%w: %s holds another table than the manifest says", ErrDamaged, e.pathOf(t))
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (e *Engine) pathOf(t pebble.SSTableInfo) string {

@@ -165,12 +165,7 @@ func (e *Engine) openValueFiles() error {
 		return err
 	}
 	e.values.Add(listed)
-	for _, info := range listed {
-		if err := e.values.Check(info.Number); err != nil {
-			return err
-		}
-	}
-	return nil
+	return eachAtOnce(len(listed), func(i int) error { return e.values.Check(listed[i].Number) })
 }
 
 // follow replaces a pointer that a lookup has found by its version.

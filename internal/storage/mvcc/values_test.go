@@ -117,12 +117,15 @@ func TestGatheringFreesDeadValuesAndChangesNothing(t *testing.T) {
 	disk := vfs.NewMem()
 	e := openEngine(t, disk)
 	halfDead(t, e, 2000)
+	putNoise(t, e, 2000, 3, 3, 1000) // so that pieces end within files
+	collect(t, e, everything, Tombstones{}, GCOptions{Closed: 3, GCThreshold: 3})
 	before, want := e.Metrics().ValueBytes, must(digestOf(e))
 	check(t, e.Reclaim(t.Context()))
 	equal(t, must(digestOf(e)), want)
 	if after := e.Metrics().ValueBytes; after > before*7/10 || len(valueFiles(disk)) != len(e.values.InUse()) {
 		t.Errorf("the values went from %d bytes to %d, in %v", before, after, valueFiles(disk))
 	}
+	check(t, e.Gather(t.Context()))
 	written := e.Metrics().WrittenBytes
 	check(t, e.Gather(t.Context()))
 	equal(t, e.Metrics().WrittenBytes-written < before/100, true)
@@ -156,12 +159,29 @@ func TestSmallValueFilesAreJoined(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
 	e := openEngine(t, disk)
-	for i := range manySmall {
+	for i := range manyFiles {
 		fill(t, e, fmt.Sprint(i, "k"), 3, 1)
 		check(t, e.flush())
 	}
 	want := must(digestOf(e))
 	reclaimUntil(t, e, "the files to be joined", func() bool { return len(valueFiles(disk)) < fewSmall })
+	equal(t, must(digestOf(e)), want)
+}
+
+func TestThinValueFilesAreJoined(t *testing.T) {
+	t.Parallel()
+	e := openEngine(t, vfs.NewMem())
+	const flushes, n = 20, 4 * thinShare
+	thin := func(f *usage) bool { return f.live*thinShare < f.stretches*e.stretchBytes() }
+	putNoise(t, e, 30*n, 1, 1, 1000)
+	for ts := range int64(flushes) {
+		putNoise(t, e, 30*n, 30, 2+ts, 70)
+	}
+	equal(t, slices.ContainsFunc(must(e.tally(t.Context())), thin), true)
+	want := must(digestOf(e))
+	check(t, e.choose(t.Context(), whileBusy))
+	reclaimUntil(t, e, "the files to be joined", func() bool { return len(e.gathering.chosen) == 0 })
+	equal(t, slices.ContainsFunc(must(e.tally(t.Context())), thin), false)
 	equal(t, must(digestOf(e)), want)
 }
 

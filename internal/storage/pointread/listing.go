@@ -12,8 +12,8 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// openedPerRefresh bounds the bytes of the tables that one refresh opens, of which it reads about a fiftieth.
-const openedPerRefresh = 16 << 30
+// openedPerRefresh bounds the bytes of the tables that one refresh opens, of which it reads up to a twentieth.
+const openedPerRefresh = 4 << 30
 
 // listing is the tables at one moment. It is immutable.
 type listing struct {
@@ -140,6 +140,7 @@ func fileName(info pebble.SSTableInfo) string { return info.BackingSSTNum.String
 func (s *Tables) openFiles(levels [][]pebble.SSTableInfo) map[string]*tableFile {
 	old, files := s.listing.Load().files, map[string]*tableFile{}
 	widths := s.planWidths(levels, old)
+	ahead := s.openAhead(slices.Concat(levels...), widths)
 	room, toOpen := s.config.SummaryBytes, int64(openedPerRefresh)
 	for i, info := range slices.Concat(levels...) {
 		name := fileName(info)
@@ -148,6 +149,9 @@ func (s *Tables) openFiles(levels [][]pebble.SSTableInfo) map[string]*tableFile 
 		case files[name] != nil, room <= 0:
 			continue
 		case file != nil && (!file.hasKeys() || file.filter.width <= widths[i] && widths[i] <= file.filter.width+1):
+		case ahead[name] != nil:
+			file, toOpen = ahead[name], toOpen-int64(info.Size)
+			delete(ahead, name)
 		case toOpen <= 0:
 			s.Reshaped()
 		default:
@@ -157,8 +161,36 @@ func (s *Tables) openFiles(levels [][]pebble.SSTableInfo) map[string]*tableFile 
 			files[name], room = file, room-file.bytes()
 		}
 	}
+	for _, file := range ahead {
+		file.close()
+	}
 	s.summaryBytes.Store(s.config.SummaryBytes - room)
 	return files
+}
+
+// openAhead opens the tables of the first listing together. Later ones are opened one by one, which leaves the cores to requests.
+func (s *Tables) openAhead(infos []pebble.SSTableInfo, widths []int) map[string]*tableFile {
+	if s.listing.Load().listed {
+		return nil
+	}
+	var first []int
+	ahead, toOpen := map[string]*tableFile{}, min(openedPerRefresh, 16*s.config.SummaryBytes)
+	for i := 0; i < len(infos) && toOpen > 0; i++ {
+		if _, listed := ahead[fileName(infos[i])]; !listed {
+			ahead[fileName(infos[i])], first, toOpen = nil, append(first, i), toOpen-int64(infos[i].Size)
+		}
+	}
+	opened := make([]*tableFile, len(first))
+	_ = s.config.EachAtOnce(len(first), func(n int) error { // it has no error but fn's
+		opened[n] = openTable(&s.config, fileName(infos[first[n]]), widths[first[n]], nil)
+		return nil
+	})
+	for n, file := range opened {
+		if ahead[fileName(infos[first[n]])] = file; file == nil {
+			delete(ahead, fileName(infos[first[n]]))
+		}
+	}
+	return ahead
 }
 
 func (s *Tables) stretches(tables []*table) (stretches []stretch) {

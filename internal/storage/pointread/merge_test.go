@@ -22,7 +22,7 @@ func TestMergeDoesNotUseAListingThatWasReplaced(t *testing.T) {
 		o.EnsureDefaults()
 		db, err := pebble.Open("db", o)
 		equal(t, err, nil)
-		s := NewTables(TablesConfig{FS: disk, Dir: "db", Options: o, SummaryBytes: 1 << 20})
+		s := NewTables(TablesConfig{FS: disk, Dir: "db", Options: o, SummaryBytes: 1 << 20, EachAtOnce: inTurn})
 		equal(t, errors.Join(db.Set([]byte("k"), []byte("old"), nil), db.Flush()), nil)
 		s.Refresh(db)
 		early := s.NewMerge()
@@ -45,4 +45,11 @@ func TestMergeDoesNotUseAListingThatWasReplaced(t *testing.T) {
 		s.Close()
 		equal(t, db.Close(), nil)
 	}
+}
+
+func inTurn(n int, fn func(int) error) (err error) {
+	for i := 0; i < n && err == nil; i++ {
+		err = fn(i)
+	}
+	return err
 }

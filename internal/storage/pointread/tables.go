@@ -54,6 +54,8 @@ type TablesConfig struct {
 	Damaged func(error)
 	// SummaryBytes is the most memory for the tables' filters and indexes.
 	SummaryBytes int64
+	// EachAtOnce calls a function for each number below n, several at a time. It serves the first listing.
+	EachAtOnce func(n int, fn func(i int) error) error
 }
 
 // NewTables returns a reader that declines everything until Refresh.

@@ -14,6 +14,8 @@ const (
 	// A table begins as if it had been asked priorAsks times, which was its due. It
 	// forgets half of what it has seen whenever its due passes longestDue.
 	priorAsks, longestDue = 8, 512
+	// A table that has under one part in idleShare of its due keeps idleWidth columns, however much room there is. The cache gets the rest.
+	idleShare, idleWidth = 24, 2
 )
 
 // demand is how often a table's filter is asked, beside how often it would be if lookups were
@@ -45,7 +47,10 @@ func (s *Tables) planWidths(levels [][]pebble.SSTableInfo, open map[string]*tabl
 	for _, file := range open {
 		size, fixed, column = size+float64(file.size), fixed+float64(file.fixedBytes()), column+float64(file.columnBytes())
 	}
-	type need struct{ handicap, column float64 }
+	type need struct {
+		handicap, column float64
+		widest           int
+	}
 	var needs []need
 	room := float64(s.config.SummaryBytes) * 15 / 16 // as that may be wrong
 	for level, infos := range levels {
@@ -58,10 +63,13 @@ func (s *Tables) planWidths(levels [][]pebble.SSTableInfo, open map[string]*tabl
 		}
 		for _, info := range infos {
 			// A fraction that is fixed for each table lets a level's width change a few tables at a time.
-			n, part := need{handicap: math.Log2(levelBytes) + float64(info.BackingSSTNum%16)/16}, float64(info.Size)/size
+			n, part := need{widest: maxWidth, handicap: math.Log2(levelBytes) + float64(info.BackingSSTNum%16)/16}, float64(info.Size)/size
 			if file := open[fileName(info)]; file != nil {
 				n.column, room = float64(file.columnBytes()), room-float64(file.fixedBytes())
-				n.handicap -= math.Log2(file.demand.update(lookups * float64(info.Size) / levelBytes))
+				share := file.demand.update(lookups * float64(info.Size) / levelBytes)
+				if n.handicap -= math.Log2(share); share*idleShare < 1 {
+					n.widest = idleWidth
+				}
 			} else {
 				n.column, room = column*part, room-fixed*part
 			}
@@ -72,7 +80,7 @@ func (s *Tables) planWidths(levels [][]pebble.SSTableInfo, open map[string]*tabl
 	fits := func(sixteenths int) bool {
 		var taken float64
 		for i, n := range needs {
-			widths[i] = min(max(int(float64(sixteenths)/16-n.handicap), 0), maxWidth)
+			widths[i] = min(max(int(float64(sixteenths)/16-n.handicap), 0), n.widest)
 			taken += float64(widths[i]) * n.column
 		}
 		return taken <= room

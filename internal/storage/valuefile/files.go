@@ -44,7 +44,7 @@ type Files struct {
 	earlier []*Hold
 	retired []*file
 
-	bytes, retiredBytes, written atomic.Int64
+	count, bytes, retiredBytes, written atomic.Int64
 }
 
 type file struct {
@@ -151,6 +151,7 @@ func (s *Files) Add(infos []Info) {
 	next := maps.Clone(*s.byNumber.Load())
 	for _, info := range infos {
 		next[info.Number] = &file{Info: info, first: s.current.Load().number}
+		s.count.Add(1)
 		s.bytes.Add(info.Size)
 		if info.Run == s.run {
 			s.written.Add(info.Size)
@@ -179,6 +180,7 @@ func (s *Files) Retire(infos []Info) {
 		f := (*s.byNumber.Load())[info.Number]
 		f.last.Store(last)
 		s.retired = append(s.retired, f)
+		s.count.Add(-1)
 		s.bytes.Add(-f.Size)
 		s.retiredBytes.Add(f.Size)
 	}
@@ -253,6 +255,9 @@ var errTwin = errors.New("is the file of another copy of its folder")
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %w (%w)", enginefs.ErrDamaged, fmt.Errorf(format, args...), pebble.ErrCorruption)
 }
+
+// Count is how many files are in use.
+func (s *Files) Count() int { return int(s.count.Load()) }
 
 // Bytes is the size of the files in use, and RetiredBytes that of the others.
 func (s *Files) Bytes() int64        { return s.bytes.Load() }

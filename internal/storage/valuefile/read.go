@@ -88,13 +88,14 @@ func (s *Files) appendValue(dst, stored []byte, p Pointer) ([]byte, error) {
 
 const (
 	pageBytes = 4 << 10
-	// A Reader has this many windows. Each doubles while it is read through, up to its share of windowsBytes.
-	windowCount  = 512
-	firstWindow  = 1 << 10
-	maxWindow    = 128 << 10
-	windowsBytes = 512 << 10
-	// What a Reader reads beyond bulkFrom does not stay in the kernel's cache.
-	bulkFrom = 1 << 20
+	// A Reader has this many windows. Each doubles while it is read through, up to its share of their room.
+	windowCount = 512
+	firstWindow = 1 << 10
+	maxWindow   = 128 << 10
+	// That room is half of what has been read, within these bounds.
+	leastRoom, mostRoom = 512 << 10, 8 << 20
+	// A read of bulkFrom does not stay in the kernel's cache. A smaller one must, as its window may not.
+	bulkFrom = 32 << 10
 )
 
 // A Reader reads values in the order of their keys. Those lie in many files, but in order in each, so it has a window on each.
@@ -162,7 +163,7 @@ func (r *Reader) Stored(key []byte, p Pointer) ([]byte, error) {
 		return nil, s.config.Failure.Met(err)
 	}
 	w, offset, size := &r.windows[p.File%windowCount], int64(p.Offset), p.RecordBytes()
-	most := min(max(windowsBytes/int64(len(r.used)+1), pageBytes), maxWindow)
+	most := min(max(min(max(r.read/2, leastRoom), mostRoom)/int64(len(r.used)+1), pageBytes), maxWindow)
 	if size > most && !w.has(f, offset, size) {
 		w = &r.large
 	} else if w.file == nil {
@@ -189,7 +190,7 @@ func (r *Reader) move(w *window, f *file, t *enginefs.Table, offset, size, most 
 	}
 	w.file, w.offset, w.held = f, offset, sized(w.held, max(min(end, t.Size())-offset, size))
 	var n int
-	if r.read += int64(len(w.held)); r.read > bulkFrom {
+	if r.read += int64(len(w.held)); r.read > leastRoom && len(w.held) >= bulkFrom {
 		n, _ = pagecache.ReadOnce(t.File, w.held, offset) // check meets the error again, if it is the record's
 	} else {
 		n, _ = t.File.ReadAt(w.held, offset)
