@@ -111,10 +111,10 @@ func (e *Engine) flushBuffer(b *buffer.Buffer, enclosing bool) (err error) {
 	if err := f.write(); err != nil {
 		return err
 	}
-	f.apart = nil // an ingest that fails may yet have listed the files, and if not, a tally finds them empty
+	f.apart = nil
 	e.values.Add(f.values)
 	if err := e.ingest(f.paths, keys.Span{}, b.Number+1); err != nil {
-		return err
+		return e.noteUnused(f.values, err)
 	}
 	for key, set := range f.fleeting {
 		e.flusher.noteFleeting(key, set)

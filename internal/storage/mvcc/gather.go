@@ -79,6 +79,14 @@ type gathering struct {
 // noteDeleted comes before the deletion is committed, so that a step which has that has this too.
 func (e *Engine) noteDeleted(versionBytes int64) { e.gathering.dead.Add(versionBytes) }
 
+// noteUnused is for the files of an ingest that has failed, with that error. It may yet have listed them, so a tally must judge.
+func (e *Engine) noteUnused(files []valuefile.Info, err error) error {
+	for i := 0; i < len(files) && err != nil; i++ {
+		e.noteDeleted(files[i].Size)
+	}
+	return err
+}
+
 // store adds the counts to a step if they have changed, since deleted data must leave the disk after a restart too.
 func (g *gathering) store(b *pebble.Batch, valueBytes int64) {
 	if valueBytes == 0 && g.stored == nil { // an earlier release may yet open the folder
@@ -377,7 +385,7 @@ func (p *piece) commit() error {
 	p.copies = nil
 	e.values.Add(added)
 	if err := e.ingest(p.paths, keys.Span{}, e.receipts.unflushed); err != nil {
-		return err
+		return e.noteUnused(added, err)
 	}
 	e.values.Retire(p.emptied)
 	e.values.Tidy()
@@ -429,6 +437,6 @@ func (p *piece) removeTables() {
 
 func (p *piece) discard() {
 	if p.copies != nil {
-		p.copies.Discard()
+		_ = p.copies.Discard() // they cost only room
 	}
 }

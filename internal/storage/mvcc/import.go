@@ -12,6 +12,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/enginefs"
+	"github.com/seamkv/seam/internal/storage/valuefile"
 )
 
 // maxSmallImport is the most that is installed as a batch, during which other
@@ -55,13 +56,19 @@ type Import struct {
 	// blockBytes is that table's size of a block, and indexed is at least its index's size times that.
 	blockBytes int
 	indexed    int64
+	// values has the value files, for which apart chooses if it is not nil. spilledBytes is the size of the entries so far.
+	values       *valuefile.Writer
+	apart        *separator
+	spilledBytes int64
 }
 
-// NewImport prepares to receive a span. The name of each file that the
-// import makes begins with path. It must be installed or discarded.
+// NewImport prepares to receive a span. The name of each table that the
+// import makes begins with path, and its value files lie beside those. It must be installed or discarded.
 func (e *Engine) NewImport(span keys.Span, path string) *Import {
 	i := &Import{e: e, span: cloneSpan(span), path: strings.TrimSuffix(path, ".sst"), blockBytes: e.tuning.Levels[0].BlockSize}
 	i.lower, i.upper = storedSpan(span)
+	i.values = e.values.NewWriterIn(e.disk.PathDir(path))
+	i.apart = e.separatorOf(i.values, i.values)
 	return i
 }
 
@@ -103,7 +110,17 @@ func (i *Import) add(chunk []byte) error {
 
 func (i *Import) spilled() bool { return len(i.tables) > 0 }
 
-func (i *Import) write(stored, value []byte) error {
+// An entry of leastImportedApart bytes is within ImportBytes though it takes a pointer and a checksum more.
+const leastImportedApart = 192
+
+// write leaves the first values in the tables, or each small range would make a small file.
+func (i *Import) write(stored, value []byte) (err error) {
+	size := int64(len(stored) + len(value))
+	if i.spilledBytes += size; size >= leastImportedApart && i.spilledBytes > max(i.e.opts.valueFileBytes()/16, 256<<10) {
+		if value, err = i.apart.place(stored, value, nil); err != nil {
+			return err
+		}
+	}
 	if i.table == nil || len(stored)*keysInBlock > i.blockBytes || i.indexed/int64(i.blockBytes) > maxIndexBytes {
 		for len(stored)*keysInBlock > i.blockBytes {
 			i.blockBytes *= 2
@@ -163,7 +180,9 @@ func (i *Import) Finish() error {
 	if !i.sawLast {
 		return fmt.Errorf("%w: the export was cut off after %d chunks", ErrCorrupt, i.chunks)
 	}
-	if err := i.closeTable(); err != nil {
+	if _, err := i.values.Finish(); err != nil {
+		return err
+	} else if err := i.closeTable(); err != nil {
 		return err
 	}
 	i.state = importFinished
@@ -185,6 +204,9 @@ func (i *Import) Discard() {
 	_ = i.closeTable() // the table is not wanted
 	for _, path := range i.tables {
 		i.e.remove(path)
+	}
+	if err := i.values.Discard(); err != nil {
+		_ = i.e.failure.Set(fmt.Errorf("removing a staged file: %w", err))
 	}
 	i.state, i.small, i.tables = importEnded, nil, nil
 }

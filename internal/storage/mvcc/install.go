@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/buffer"
+	"github.com/seamkv/seam/internal/storage/valuefile"
 )
 
 // MetaWrite sets a key of the metadata, or deletes it if Value is nil. Of two
@@ -83,8 +84,12 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	e.noteDeleted(values)
 	metaPath := e.newTablePath(0) // not beside the import, whose budget cannot know its size (R13)
 	defer e.remove(metaPath)
-	if err := e.writeMetaTable(metaPath, meta); err != nil {
-		return err
+	moved, err := i.values.MoveIn()
+	if err == nil {
+		err = e.writeMetaTable(metaPath, moved, meta)
+	}
+	if err != nil {
+		return e.noteUnused(moved, err)
 	}
 	for _, m := range meta {
 		if key := appendMetaKey(nil, m.Key); isMeta(key, Fleeting) && m.Value != nil {
@@ -92,7 +97,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		}
 	}
 	defer e.tables.Deleting()()
-	return e.ingest(append(slices.Clone(i.tables), metaPath), keys.Span{Start: lower, End: upper}, e.receipts.unflushed)
+	return e.noteUnused(moved, e.ingest(append(slices.Clone(i.tables), metaPath), keys.Span{Start: lower, End: upper}, e.receipts.unflushed))
 }
 
 // buffersTouch reports whether they change anything between two stored keys, or any of some metadata. It ends those tracks.
@@ -117,7 +122,7 @@ func (e *Engine) buffersTouch(lower, upper []byte, meta []MetaWrite) bool {
 	})
 }
 
-func (e *Engine) writeMetaTable(path string, meta []MetaWrite) error {
+func (e *Engine) writeMetaTable(path string, values []valuefile.Info, meta []MetaWrite) error {
 	meta = slices.Clone(meta)
 	slices.Reverse(meta)
 	slices.SortStableFunc(meta, func(a, b MetaWrite) int { return bytes.Compare(a.Key, b.Key) })
@@ -127,7 +132,7 @@ func (e *Engine) writeMetaTable(path string, meta []MetaWrite) error {
 	if err != nil {
 		return err
 	}
-	err = e.writeIngestReceipt(table, e.receipts.unflushed)
+	err = errors.Join(listValueFiles(table, values, nil), e.writeIngestReceipt(table, e.receipts.unflushed))
 	for _, m := range meta {
 		if key := appendMetaKey(nil, m.Key); m.Value == nil && err == nil {
 			err = table.Delete(key)

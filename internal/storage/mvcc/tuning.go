@@ -68,7 +68,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: stallMemTables,
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
-		LBaseMaxBytes:               2 * memTable,
+		LBaseMaxBytes:               4 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
 		MaxManifestFileSize:         memTable,
 		BytesPerSync:                enginefs.WriteBytes,

@@ -42,7 +42,7 @@ func isVersion(stored []byte) bool {
 	return at > 0 && stored[at] == kindVersion && kindOffset(stored) == at
 }
 
-// A separator chooses the versions of a flush that go to value files, and writes those.
+// A separator chooses the versions of a flush or an import that go to value files, and writes those.
 type separator struct {
 	// A version that a later one has replaced will be collected soon, and then its whole file is garbage.
 	newest, replaced *valuefile.Writer
@@ -60,10 +60,14 @@ const sampleBytes, sampleGap = 4 << 10, 256 << 10
 
 // newSeparator returns nil if all values must stay in the tables.
 func (e *Engine) newSeparator() *separator {
+	return e.separatorOf(e.values.NewWriter(), e.values.NewWriter())
+}
+
+func (e *Engine) separatorOf(newest, replaced *valuefile.Writer) *separator {
 	if e.opts.ValuesInTables() {
 		return nil
 	}
-	return &separator{newest: e.values.NewWriter(), replaced: e.values.NewWriter(), from: e.opts.ApartFrom}
+	return &separator{newest: newest, replaced: replaced, from: e.opts.ApartFrom}
 }
 
 // place returns what the table is to have for an entry that is set. previous is the last key that it was given.
@@ -105,8 +109,7 @@ func (s *separator) finish() ([]valuefile.Info, error) {
 
 func (s *separator) discard() {
 	if s != nil {
-		s.newest.Discard()
-		s.replaced.Discard()
+		_, _ = s.newest.Discard(), s.replaced.Discard() // they cost only room
 	}
 }
 

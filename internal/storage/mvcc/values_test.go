@@ -155,6 +155,44 @@ func TestInstallFreesTheValuesThatItReplaces(t *testing.T) {
 	equal(t, e.Metrics().ValueBytes < before/4, true)
 }
 
+func receiveIn(t *testing.T, e *Engine, from *View, dir string) *Import {
+	check(t, e.disk.MkdirAll(dir, 0o700))
+	i := e.NewImport(everything, dir+"/import")
+	for _, chunk := range exportAll(t, from, 1<<20) {
+		check(t, i.Add(chunk))
+	}
+	check(t, i.Finish())
+	return i
+}
+
+func TestImportKeepsItsValuesApartWithinItsRoom(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{leastImportedApart - 28, 5000} {
+		source, disk := openEngine(t, vfs.NewMem()), vfs.NewMem()
+		e := openEngine(t, disk)
+		putNoise(t, source, 2<<20/size, 1, 1, size)
+		payload := collect(t, source, everything, Tombstones{}, GCOptions{}).StoredBytes
+		for _, installed := range []bool{false, true} {
+			v := must(source.Pin(everything, Tombstones{}))
+			i, staged := receiveIn(t, e, v, "staging"), int64(0)
+			v.Close()
+			for _, name := range must(disk.List("staging")) {
+				staged += must(disk.Stat("staging/" + name)).Size()
+			}
+			if staged > e.ImportBytes(payload) {
+				t.Errorf("%d bytes are staged, of %d that may be", staged, e.ImportBytes(payload))
+			}
+			if installed {
+				check(t, e.Install(i, everything, nil))
+			}
+			i.Discard()
+			equal(t, len(must(disk.List("staging"))), 0)
+			equal(t, e.Metrics().ValueBytes > payload/2, installed)
+		}
+		equal(t, must(digestOf(e)), must(digestOf(source)))
+	}
+}
+
 func TestSmallValueFilesAreJoined(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
@@ -348,13 +386,19 @@ func TestPowerCutsCostNoValueAndLeaveNoFile(t *testing.T) {
 		}
 	}), "db", options))
 	defer e.Close()
-	model := openEngine(t, vfs.NewMem())
+	model, source := openEngine(t, vfs.NewMem()), openEngine(t, vfs.NewMem())
+	putNoise(t, source, 40, 1, 3, 9000)
 	for _, step := range []func(*Engine){
 		func(e *Engine) { putNoise(t, e, n, 1, 1, 1000) },
 		func(e *Engine) { putNoise(t, e, n, 3, 2, 1000) },
 		func(e *Engine) {
 			collect(t, e, everything, Tombstones{}, GCOptions{Closed: 2, GCThreshold: 2})
 			check(t, e.Gather(t.Context()))
+		},
+		func(e *Engine) {
+			v := must(source.Pin(everything, Tombstones{}))
+			defer v.Close()
+			check(t, e.Install(receiveIn(t, e, v, "staging"), everything, nil))
 		},
 	} {
 		before := must(digestOf(model))

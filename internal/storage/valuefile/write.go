@@ -2,6 +2,7 @@ package valuefile
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
@@ -15,6 +16,7 @@ const CompressedFrom = 512
 // A Writer writes a series of files. Nobody can read them until they are given to Files.Add.
 type Writer struct {
 	files *Files
+	dir   string
 	// written has them all, and the last is open if file is not nil.
 	written    []Info
 	file       vfs.File
@@ -23,7 +25,12 @@ type Writer struct {
 }
 
 // NewWriter returns one that must be finished or discarded.
-func (s *Files) NewWriter() *Writer { return &Writer{files: s} }
+func (s *Files) NewWriter() *Writer { return s.NewWriterIn(s.config.Dir) }
+
+// NewWriterIn returns one whose files wait in another folder of the same disk, until MoveIn.
+func (s *Files) NewWriterIn(dir string) *Writer { return &Writer{files: s, dir: dir} }
+
+func (w *Writer) path(i Info) string { return w.files.config.FS.PathJoin(w.dir, i.Name()) }
 
 // Add writes the value of a key.
 func (w *Writer) Add(key, value []byte, note byte) (Pointer, error) {
@@ -59,7 +66,7 @@ func (w *Writer) nextFile() error {
 	}
 	c := &w.files.config
 	info := Info{Number: w.files.lastNumber.Add(1), Run: w.files.run}
-	f, salt, err := enginefs.CreateSealed(c.FS, w.files.path(info), c.EngineID)
+	f, salt, err := enginefs.CreateSealed(c.FS, w.path(info), c.EngineID)
 	info.Salt = salt
 	w.written = append(w.written, info)
 	if err == nil { // writing back as it goes keeps the final sync from holding up the Raft log's
@@ -76,11 +83,23 @@ func (w *Writer) Finish() (written []Info, err error) {
 	return w.written, err
 }
 
-// Discard removes the files, to which nothing may point.
-func (w *Writer) Discard() {
+// MoveIn takes the finished files to the engine's folder, and adds them. It returns those that it has, even if it fails.
+func (w *Writer) MoveIn() (moved []Info, err error) {
+	for len(w.written) > 0 && err == nil {
+		if err = w.files.config.FS.Rename(w.path(w.written[0]), w.files.path(w.written[0])); err == nil {
+			moved, w.written = append(moved, w.written[0]), w.written[1:]
+		}
+	}
+	w.files.Add(moved)
+	return moved, err
+}
+
+// Discard removes the files, to which nothing may point. The next start removes those that it cannot.
+func (w *Writer) Discard() (err error) {
 	written, _ := w.Finish() // they are not wanted
 	for _, info := range written {
-		_ = w.files.config.FS.Remove(w.files.path(info)) // the next start tries again
+		err = errors.Join(err, w.files.config.FS.RemoveAll(w.path(info)))
 	}
 	w.written = nil
+	return err
 }
