@@ -134,6 +134,22 @@ groups:
           summary: "The write p99 is {{ $value | humanizeDuration }}."
           action: Sort the console's nodes by write p99 to find a slow disk, and look for a hot range on its map.
 
+      - alert: SeamTransactionsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(seam_transaction_duration_seconds_bucket{outcome=~"applied|declined"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of transactions is {{ $value | humanizeDuration }}."
+          action: The console's events list slow transactions, with their request IDs and where they waited.
+
+      - alert: SeamTransactionsFailing
+        expr: sum by (job) (rate(seam_transaction_duration_seconds_count{outcome=~"unavailable|unknown"}[5m])) / sum by (job) (rate(seam_transaction_duration_seconds_count[5m])) > 0.01
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the attempts at transactions get no decision."
+          action: Run "seam status", and look for slow transactions among the console's events.
+
       - alert: SeamOverloaded
         expr: rate(seam_requests_shed_total[5m]) > 0
         for: 10m

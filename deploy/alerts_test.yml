@@ -51,6 +51,32 @@ tests:
               summary: The write p99 is 12.5ms.
               action: Sort the console's nodes by write p99 to find a slow disk, and look for a hot range on its map.
 
+  - name: transactions are slow or failing once over 1% are, and a decline is no failure
+    interval: 1m
+    input_series:
+      - {series: 'seam_transaction_duration_seconds_bucket{job="seam",outcome="applied",le="0.1"}', values: 0+995x20 20880+980x20}
+      - {series: 'seam_transaction_duration_seconds_bucket{job="seam",outcome="applied",le="0.25"}', values: 0+1000x41}
+      - {series: 'seam_transaction_duration_seconds_bucket{job="seam",outcome="applied",le="+Inf"}', values: 0+1000x41}
+      - {series: 'seam_transaction_duration_seconds_count{job="seam",outcome="declined"}', values: 0+900x41}
+      - {series: 'seam_transaction_duration_seconds_count{job="seam",outcome="unknown"}', values: 0x20 100+100x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: SeamTransactionsSlow}
+      - {eval_time: 20m, alertname: SeamTransactionsFailing}
+      - eval_time: 40m
+        alertname: SeamTransactionsSlow
+        exp_alerts:
+          - exp_labels: {job: seam, severity: warning}
+            exp_annotations:
+              summary: The p99 of transactions is 175ms.
+              action: The console's events list slow transactions, with their request IDs and where they waited.
+      - eval_time: 40m
+        alertname: SeamTransactionsFailing
+        exp_alerts:
+          - exp_labels: {job: seam, severity: critical}
+            exp_annotations:
+              summary: 10% of the attempts at transactions get no decision.
+              action: Run "seam status", and look for slow transactions among the console's events.
+
   - name: a feed that falls behind is reported before its history is gone
     interval: 1m
     input_series:

@@ -1493,9 +1493,11 @@ type Sample struct {
 	ReadP99  float32 `protobuf:"fixed32,5,opt,name=read_p99,json=readP99,proto3" json:"read_p99,omitempty"`
 	WriteP99 float32 `protobuf:"fixed32,6,opt,name=write_p99,json=writeP99,proto3" json:"write_p99,omitempty"`
 	// The most ranges of the cluster that the node saw unable to serve.
-	Unavailable   uint32 `protobuf:"varint,7,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unavailable    uint32  `protobuf:"varint,7,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Transactions   float32 `protobuf:"fixed32,8,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	TransactionP99 float32 `protobuf:"fixed32,9,opt,name=transaction_p99,json=transactionP99,proto3" json:"transaction_p99,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Sample) Reset() {
@@ -1573,6 +1575,20 @@ func (x *Sample) GetWriteP99() float32 {
 func (x *Sample) GetUnavailable() uint32 {
 	if x != nil {
 		return x.Unavailable
+	}
+	return 0
+}
+
+func (x *Sample) GetTransactions() float32 {
+	if x != nil {
+		return x.Transactions
+	}
+	return 0
+}
+
+func (x *Sample) GetTransactionP99() float32 {
+	if x != nil {
+		return x.TransactionP99
 	}
 	return 0
 }
@@ -1659,9 +1675,12 @@ type Activity struct {
 	ReadSeconds      *Histogram             `protobuf:"bytes,8,opt,name=read_seconds,json=readSeconds,proto3" json:"read_seconds,omitempty"`
 	WriteSeconds     *Histogram             `protobuf:"bytes,9,opt,name=write_seconds,json=writeSeconds,proto3" json:"write_seconds,omitempty"`
 	// Requests that were refused for overload or for want of a majority, or whose outcome is unknown.
-	Errors        uint64 `protobuf:"varint,10,opt,name=errors,proto3" json:"errors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Errors uint64 `protobuf:"varint,10,opt,name=errors,proto3" json:"errors,omitempty"`
+	// The transactions that were applied or declined, from their callers' first attempts. The two histograms above have none of their steps.
+	TransactionSeconds *Histogram `protobuf:"bytes,11,opt,name=transaction_seconds,json=transactionSeconds,proto3" json:"transaction_seconds,omitempty"`
+	Declined           uint64     `protobuf:"varint,12,opt,name=declined,proto3" json:"declined,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Activity) Reset() {
@@ -1760,6 +1779,20 @@ func (x *Activity) GetWriteSeconds() *Histogram {
 func (x *Activity) GetErrors() uint64 {
 	if x != nil {
 		return x.Errors
+	}
+	return 0
+}
+
+func (x *Activity) GetTransactionSeconds() *Histogram {
+	if x != nil {
+		return x.TransactionSeconds
+	}
+	return nil
+}
+
+func (x *Activity) GetDeclined() uint64 {
+	if x != nil {
+		return x.Declined
 	}
 	return 0
 }
@@ -2294,7 +2327,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x0eHistoryRequest\"d\n" +
 	"\x0fHistoryResponse\x12)\n" +
 	"\asamples\x18\x01 \x03(\v2\x0f.seam.v1.SampleR\asamples\x12&\n" +
-	"\x06events\x18\x02 \x03(\v2\x0e.seam.v1.EventR\x06events\"\xbc\x01\n" +
+	"\x06events\x18\x02 \x03(\v2\x0e.seam.v1.EventR\x06events\"\x89\x02\n" +
 	"\x06Sample\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\x02R\x05reads\x12\x16\n" +
@@ -2302,12 +2335,14 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x06errors\x18\x04 \x01(\x02R\x06errors\x12\x19\n" +
 	"\bread_p99\x18\x05 \x01(\x02R\areadP99\x12\x1b\n" +
 	"\twrite_p99\x18\x06 \x01(\x02R\bwriteP99\x12 \n" +
-	"\vunavailable\x18\a \x01(\rR\vunavailable\"c\n" +
+	"\vunavailable\x18\a \x01(\rR\vunavailable\x12\"\n" +
+	"\ftransactions\x18\b \x01(\x02R\ftransactions\x12'\n" +
+	"\x0ftransaction_p99\x18\t \x01(\x02R\x0etransactionP99\"c\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\tR\x05level\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xf1\x02\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xd2\x03\n" +
 	"\bActivity\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12%\n" +
 	"\x0efollower_reads\x18\x02 \x01(\x04R\rfollowerReads\x12\x16\n" +
@@ -2319,7 +2354,9 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\fread_seconds\x18\b \x01(\v2\x12.seam.v1.HistogramR\vreadSeconds\x127\n" +
 	"\rwrite_seconds\x18\t \x01(\v2\x12.seam.v1.HistogramR\fwriteSeconds\x12\x16\n" +
 	"\x06errors\x18\n" +
-	" \x01(\x04R\x06errors\";\n" +
+	" \x01(\x04R\x06errors\x12C\n" +
+	"\x13transaction_seconds\x18\v \x01(\v2\x12.seam.v1.HistogramR\x12transactionSeconds\x12\x1a\n" +
+	"\bdeclined\x18\f \x01(\x04R\bdeclined\";\n" +
 	"\tHistogram\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x01R\x06bounds\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x10\n" +
@@ -2415,25 +2452,26 @@ var file_api_seampb_admin_proto_depIdxs = []int32{
 	18, // 14: seam.v1.HistoryResponse.events:type_name -> seam.v1.Event
 	20, // 15: seam.v1.Activity.read_seconds:type_name -> seam.v1.Histogram
 	20, // 16: seam.v1.Activity.write_seconds:type_name -> seam.v1.Histogram
-	4,  // 17: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
-	6,  // 18: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
-	12, // 19: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
-	15, // 20: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
-	23, // 21: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
-	25, // 22: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
-	21, // 23: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
-	5,  // 24: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
-	7,  // 25: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
-	13, // 26: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
-	16, // 27: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
-	24, // 28: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
-	26, // 29: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
-	22, // 30: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
-	24, // [24:31] is the sub-list for method output_type
-	17, // [17:24] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 17: seam.v1.Activity.transaction_seconds:type_name -> seam.v1.Histogram
+	4,  // 18: seam.v1.Admin.Init:input_type -> seam.v1.InitRequest
+	6,  // 19: seam.v1.Admin.Status:input_type -> seam.v1.StatusRequest
+	12, // 20: seam.v1.Admin.Inspect:input_type -> seam.v1.InspectRequest
+	15, // 21: seam.v1.Admin.History:input_type -> seam.v1.HistoryRequest
+	23, // 22: seam.v1.Admin.Drain:input_type -> seam.v1.DrainRequest
+	25, // 23: seam.v1.Admin.Remove:input_type -> seam.v1.RemoveRequest
+	21, // 24: seam.v1.Admin.Upgrade:input_type -> seam.v1.UpgradeRequest
+	5,  // 25: seam.v1.Admin.Init:output_type -> seam.v1.InitResponse
+	7,  // 26: seam.v1.Admin.Status:output_type -> seam.v1.StatusResponse
+	13, // 27: seam.v1.Admin.Inspect:output_type -> seam.v1.InspectResponse
+	16, // 28: seam.v1.Admin.History:output_type -> seam.v1.HistoryResponse
+	24, // 29: seam.v1.Admin.Drain:output_type -> seam.v1.DrainResponse
+	26, // 30: seam.v1.Admin.Remove:output_type -> seam.v1.RemoveResponse
+	22, // 31: seam.v1.Admin.Upgrade:output_type -> seam.v1.UpgradeResponse
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_admin_proto_init() }

@@ -417,6 +417,8 @@ func (m *Sample) CloneVT() *Sample {
 	r.ReadP99 = m.ReadP99
 	r.WriteP99 = m.WriteP99
 	r.Unavailable = m.Unavailable
+	r.Transactions = m.Transactions
+	r.TransactionP99 = m.TransactionP99
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -463,6 +465,8 @@ func (m *Activity) CloneVT() *Activity {
 	r.ReadSeconds = m.ReadSeconds.CloneVT()
 	r.WriteSeconds = m.WriteSeconds.CloneVT()
 	r.Errors = m.Errors
+	r.TransactionSeconds = m.TransactionSeconds.CloneVT()
+	r.Declined = m.Declined
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1270,6 +1274,12 @@ func (this *Sample) EqualVT(that *Sample) bool {
 	if this.Unavailable != that.Unavailable {
 		return false
 	}
+	if this.Transactions != that.Transactions {
+		return false
+	}
+	if this.TransactionP99 != that.TransactionP99 {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1342,6 +1352,12 @@ func (this *Activity) EqualVT(that *Activity) bool {
 		return false
 	}
 	if this.Errors != that.Errors {
+		return false
+	}
+	if !this.TransactionSeconds.EqualVT(that.TransactionSeconds) {
+		return false
+	}
+	if this.Declined != that.Declined {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2775,6 +2791,18 @@ func (m *Sample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TransactionP99 != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.TransactionP99))))
+		i--
+		dAtA[i] = 0x4d
+	}
+	if m.Transactions != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Transactions))))
+		i--
+		dAtA[i] = 0x45
+	}
 	if m.Unavailable != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unavailable))
 		i--
@@ -2908,6 +2936,21 @@ func (m *Activity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Declined != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Declined))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.TransactionSeconds != nil {
+		size, err := m.TransactionSeconds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.Errors != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Errors))
@@ -3849,6 +3892,12 @@ func (m *Sample) SizeVT() (n int) {
 	if m.Unavailable != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unavailable))
 	}
+	if m.Transactions != 0 {
+		n += 5
+	}
+	if m.TransactionP99 != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3915,6 +3964,13 @@ func (m *Activity) SizeVT() (n int) {
 	}
 	if m.Errors != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Errors))
+	}
+	if m.TransactionSeconds != nil {
+		l = m.TransactionSeconds.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Declined != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Declined))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7182,6 +7238,28 @@ func (m *Sample) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Transactions = float32(math.Float32frombits(v))
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionP99", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.TransactionP99 = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7610,6 +7688,61 @@ func (m *Activity) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Errors |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionSeconds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TransactionSeconds == nil {
+				m.TransactionSeconds = &Histogram{}
+			}
+			if err := m.TransactionSeconds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			m.Declined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Declined |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11677,6 +11810,28 @@ func (m *Sample) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Transactions = float32(math.Float32frombits(v))
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionP99", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.TransactionP99 = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12117,6 +12272,61 @@ func (m *Activity) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Errors |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionSeconds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TransactionSeconds == nil {
+				m.TransactionSeconds = &Histogram{}
+			}
+			if err := m.TransactionSeconds.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			m.Declined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Declined |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

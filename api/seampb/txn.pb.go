@@ -242,7 +242,9 @@ type Txn struct {
 	// Such a delete may also follow the put.
 	Ordered bool `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	// Its deletions move keys to an archive, and feeds say so. It counts from cluster version 4 on, unless it is ordered.
-	Archival      bool `protobuf:"varint,700,opt,name=archival,proto3" json:"archival,omitempty"`
+	Archival bool `protobuf:"varint,700,opt,name=archival,proto3" json:"archival,omitempty"`
+	// The node that took it through the public API counts it, so its coordinator does not.
+	Counted       bool `protobuf:"varint,800,opt,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *Txn) GetOrdered() bool {
 func (x *Txn) GetArchival() bool {
 	if x != nil {
 		return x.Archival
+	}
+	return false
+}
+
+func (x *Txn) GetCounted() bool {
+	if x != nil {
+		return x.Counted
 	}
 	return false
 }
@@ -949,7 +958,7 @@ var File_api_seampb_txn_proto protoreflect.FileDescriptor
 
 const file_api_seampb_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xd8\x02\n" +
+	"\x14api/seampb/txn.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\"\xf3\x02\n" +
 	"\x03Txn\x12&\n" +
 	"\x06checks\x18\x01 \x03(\v2\x0e.seam.v1.CheckR\x06checks\x12!\n" +
 	"\x04then\x18\x02 \x03(\v2\r.seam.v1.StepR\x04then\x12+\n" +
@@ -963,7 +972,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x04call\x18f \x01(\x06R\x04call\x12\x15\n" +
 	"\x05whole\x18\x96\x01 \x01(\bR\x05whole\x12\x18\n" +
 	"\aordered\x18\a \x01(\bR\aordered\x12\x1b\n" +
-	"\barchival\x18\xbc\x05 \x01(\bR\barchival\"j\n" +
+	"\barchival\x18\xbc\x05 \x01(\bR\barchival\x12\x19\n" +
+	"\acounted\x18\xa0\x06 \x01(\bR\acounted\"j\n" +
 	"\x05Check\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x120\n" +

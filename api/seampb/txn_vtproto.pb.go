@@ -33,6 +33,7 @@ func (m *Txn) CloneVT() *Txn {
 	r.Whole = m.Whole
 	r.Ordered = m.Ordered
 	r.Archival = m.Archival
+	r.Counted = m.Counted
 	if rhs := m.Checks; rhs != nil {
 		tmpContainer := make([]*Check, len(rhs))
 		for k, v := range rhs {
@@ -359,6 +360,9 @@ func (this *Txn) EqualVT(that *Txn) bool {
 	if this.Archival != that.Archival {
 		return false
 	}
+	if this.Counted != that.Counted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -663,6 +667,18 @@ func (m *Txn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Counted {
+		i--
+		if m.Counted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Archival {
 		i--
@@ -1358,6 +1374,9 @@ func (m *Txn) SizeVT() (n int) {
 	if m.Archival {
 		n += 3
 	}
+	if m.Counted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1861,6 +1880,26 @@ func (m *Txn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Archival = bool(v != 0)
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Counted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3527,6 +3566,26 @@ func (m *Txn) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Archival = bool(v != 0)
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Counted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,7 +103,7 @@ func (c *Client) GoCommit(ctx context.Context, txn *Txn, done func(TxnResult, er
 		done(TxnResult{}, err)
 		return
 	}
-	request := &seampb.Txn{Checks: txn.checks, RequestId: []byte(o.requestID), Date: o.date, Whole: txn.whole, Archival: txn.archival}
+	request := &seampb.Txn{Checks: txn.checks, RequestId: []byte(o.requestID), Date: o.date, Whole: txn.whole, Counted: txn.counted, Archival: txn.archival}
 	request.Then, _ = txn.branch(true)
 	request.Otherwise, _ = txn.branch(false)
 	c.GoTransact(ctx, request, func(answer *seampb.TxnResult, err error) {

@@ -64,7 +64,7 @@ func (c *Client) transact(ctx context.Context, t *seampb.Txn, asked time.Duratio
 	}{}
 	own := &both.own
 	own.Checks, own.Then, own.Otherwise, own.RequestId, own.Date, own.Whole = t.Checks, t.Then, t.Otherwise, t.RequestId, t.Date, t.Whole
-	own.Ordered, own.Archival = t.Ordered, t.Archival
+	own.Ordered, own.Archival, own.Counted = t.Ordered, t.Archival, t.Counted
 	if t.NeedsVersionFour() && !slices.ContainsFunc(t.Checks, (*seampb.Check).IsOfTime) {
 		own.Checks = append(slices.Clip(t.Checks), seampb.AnyTime)
 	}

@@ -28,6 +28,7 @@ type Txn struct {
 	whole     bool
 	archival  bool
 	balanced  bool
+	counted   bool
 	err       error
 }
 
@@ -227,6 +228,12 @@ func (t *Txn) LimitReads() *Txn {
 // Archival says that the keys which the transaction deletes are saved elsewhere. A feed gives those deletions as [Change.Archived].
 func (t *Txn) Archival() *Txn {
 	t.archival = true
+	return t
+}
+
+// Counted is for a node that counts the transaction itself, as its caller sees it.
+func (t *Txn) Counted() *Txn {
+	t.counted = true
 	return t
 }
 

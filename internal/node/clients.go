@@ -94,12 +94,21 @@ func (n *Node) makeClient() (err error) {
 	if err != nil {
 		return err
 	}
-	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now,
+	counts := &n.server.Metrics().Transactions
+	counts.Logger, counts.SlowAfter = n.cfg.Logger, n.slowAfter
+	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now, Meter: counts, NoteKeys: n.server.NoteKeys,
 		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf, Version: n.clusterVersion,
 		SpreadFrom: n.spreadFrom,
 	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })
 	return nil
+}
+
+func (n *Node) slowAfter() time.Duration {
+	if in := n.instance.Load(); in != nil {
+		return in.store.Settings().SlowAfter
+	}
+	return n.cfg.Settings.SlowAfter
 }
 
 // dial opens a connection for the node's own client. That does not say whose certificate it
@@ -114,7 +123,7 @@ func (n *Node) dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // serveClients adds the public API and etcd's to the node's services, and opens them.
 func (n *Node) serveClients() error {
-	publicapi.Register(n.server.RPC(), n.client)
+	publicapi.Register(n.server.RPC(), n.client, &n.server.Metrics().Transactions)
 	n.serveSystem()
 	n.serveCursors()
 	n.watches = etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{

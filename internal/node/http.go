@@ -40,7 +40,7 @@ func (n *Node) serveHTTP() error {
 	mux.Handle("/", n.require("an unlimited", (*certs.Grant).SeesAll, console.New(n.surveyor)))
 
 	seats := &seats{server: n.server}
-	api, err := publicapi.Handler(n.client, seats.of)
+	api, err := publicapi.Handler(n.client, &n.server.Metrics().Transactions, seats.of)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/serve/meter"
 	"github.com/seamkv/seam/internal/serve/server"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -68,10 +69,11 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.flag("disk_hung", "Whether the disk has stopped answering. The engine's metrics may then be stale.", running && in.store.Stalled())
 	s.gauge("etcd_watches", "Watches that are open through the etcd API.", float64(c.n.watches.Count()))
 	coordinated := c.n.transactions.Stats()
-	s.counter("txn_coordinated_total", "Transactions that this node's coordinator has committed.", coordinated.Transactions)
+	s.counter("txn_coordinated_total", "Transactions that this node's coordinator has decided, declines included.", coordinated.Transactions)
 	s.counter("txn_batches_total", "Batches of transactions that this node's coordinator has committed.", coordinated.Batches)
 	s.counter("txn_contended_total", "Transactions that this node sent back to go to the first coordinator, since one of their keys was contended.", coordinated.Contended)
 	s.counter("txn_stood_back_total", "Times that a transaction gave up locks to wait for another.", coordinated.StoodBack)
+	s.counter("txn_wrong_guesses_total", "Times that a transaction waited another round for the lock of a computed key.", coordinated.WrongGuesses)
 	s.counter("txn_sessions_lost_total", "Sessions that this node's coordinator had to give up.", coordinated.LostSessions)
 	s.counter("store_reopens_total", "Times that the store failed and was opened again.", c.n.reopened.Load())
 	s.counter("store_rebuilds_total", "Times that the store was set aside for a new one.", c.n.rebuilds.Load())
@@ -160,16 +162,23 @@ func (s scrape) server(srv *server.Server) {
 	s.counter("client_connections_refused_total", "Connections closed at once, because node.memory has room for no more.", m.TurnedAway.Load())
 	s.gauge("client_streams", "Open streams from Go clients.", float64(m.Streams.Load()))
 	s.counter("requests_shed_total", "Requests refused for overload before they reached the store.", m.Overloaded.Load()+srv.Pool().Shed())
-	for kind, latencies := range map[string]*server.Latencies{"read": &m.Reads, "write": &m.Writes} {
-		h, buckets, total := latencies.Histogram(), map[float64]uint64{}, uint64(0)
-		for i, count := range h.Counts {
-			if total += count; i < len(h.Bounds) {
-				buckets[h.Bounds[i]] = total
-			}
-		}
-		desc := describe("request_duration_seconds", "Time from a request's arrival to the store's answer.", "kind", kind)
-		s <- prometheus.MustNewConstHistogram(desc, total, latencies.Sum().Seconds(), buckets)
+	for kind, latencies := range map[string]*meter.Latencies{"read": &m.Reads, "write": &m.Writes, "step": &m.Steps} {
+		s.histogram("request_duration_seconds", "Time from a request's arrival to the store's answer. A step carries a part of many transactions.", latencies, "kind", kind)
 	}
+	for o := range meter.Outcomes {
+		s.histogram("transaction_duration_seconds", "Time from a transaction's first attempt to its answer, by what its caller was told. Each is counted at one node.",
+			m.Transactions.Of(o), "outcome", o.String())
+	}
+}
+
+func (s scrape) histogram(name, help string, latencies *meter.Latencies, label ...string) {
+	h, buckets, total := latencies.Histogram(), map[float64]uint64{}, uint64(0)
+	for i, count := range h.Counts {
+		if total += count; i < len(h.Bounds) {
+			buckets[h.Bounds[i]] = total
+		}
+	}
+	s <- prometheus.MustNewConstHistogram(describe(name, help, label...), total, latencies.Sum().Seconds(), buckets)
 }
 
 // cluster takes a nil status from a node that has no view of its cluster.

@@ -30,12 +30,14 @@ func (n *Node) keepHistory() {
 		}
 		now, seconds := n.server.Activity(), time.Since(sampledAt).Seconds()
 		reads, writes := now.ReadSeconds.Since(before.ReadSeconds), now.WriteSeconds.Since(before.WriteSeconds)
+		transactions := now.TransactionSeconds.Since(before.TransactionSeconds)
 		n.history.AddSample(&seampb.Sample{
 			Time: time.Now().UnixNano(), Unavailable: worst, Errors: float32(float64(now.Errors-before.Errors) / seconds),
 			Reads: float32(float64(reads.Total()) / seconds), Writes: float32(float64(writes.Total()) / seconds),
 			ReadP99: float32(reads.Quantile(0.99)), WriteP99: float32(writes.Quantile(0.99)),
+			Transactions: float32(float64(transactions.Total()) / seconds), TransactionP99: float32(transactions.Quantile(0.99)),
 		})
-		before.Errors, before.ReadSeconds, before.WriteSeconds = now.Errors, now.ReadSeconds, now.WriteSeconds
+		before.Errors, before.ReadSeconds, before.WriteSeconds, before.TransactionSeconds = now.Errors, now.ReadSeconds, now.WriteSeconds, now.TransactionSeconds
 		sampledAt, worst = time.Now(), 0
 	}
 }

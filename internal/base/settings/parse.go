@@ -35,6 +35,7 @@ func (s *Settings) Definitions() []Definition {
 		{"history.keep", "how far back reads at a timestamp are served", duration{&s.HistoryKeep, time.Second}},
 		{"request.keep", "how long a write's request ID is remembered", duration{&s.RequestKeep, time.Second}},
 		{"request.max-bytes", "room for one key's request IDs; past it they are kept in other ranges, and cost a transaction each", size{&s.RequestMaxBytes, 1 << 10}},
+		{"request.slow-after", "a transaction that takes this long may be logged, with where it waited", duration{&s.SlowAfter, time.Millisecond}},
 		{"node.dead-after", "silence after which a node's replicas are rebuilt elsewhere", duration{&s.NodeDeadAfter, time.Second}},
 		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", factor{&s.NodeSlowFactor}},
 		{"node.max-version", "the cluster stays at or below this version; 0 is no limit", count{&s.NodeMaxVersion, 0}},

@@ -18,6 +18,7 @@ type Settings struct {
 	HistoryKeep     time.Duration // history.keep
 	RequestKeep     time.Duration // request.keep, for caller-supplied request IDs
 	RequestMaxBytes int64         // request.max-bytes
+	SlowAfter       time.Duration // request.slow-after
 	NodeDeadAfter   time.Duration // node.dead-after
 	NodeSlowFactor  float64       // node.slow-factor; 0 is never
 	// node.max-version keeps "seam upgrade" from passing a version. It is off (0) by default, as nothing else raises one. Set
@@ -48,6 +49,7 @@ func Default() Settings {
 		HistoryKeep:     2 * time.Minute,
 		RequestKeep:     24 * time.Hour,
 		RequestMaxBytes: 256 << 20,
+		SlowAfter:       100 * time.Millisecond,
 		NodeDeadAfter:   5 * time.Minute,
 		NodeSlowFactor:  1.5,
 		NodeMemory:      4 << 30,

@@ -82,6 +82,7 @@ func sumSamples(answers []*seampb.HistoryResponse) []*seampb.Sample {
 				sum := cmp.Or(sums[at], &seampb.Sample{Time: at})
 				sum.Reads, sum.Writes, sum.Errors = sum.Reads+s.Reads, sum.Writes+s.Writes, sum.Errors+s.Errors
 				sum.ReadP99, sum.WriteP99, sum.Unavailable = max(sum.ReadP99, s.ReadP99), max(sum.WriteP99, s.WriteP99), max(sum.Unavailable, s.Unavailable)
+				sum.Transactions, sum.TransactionP99 = sum.Transactions+s.Transactions, max(sum.TransactionP99, s.TransactionP99)
 				sums[at] = sum
 			}
 			last = s.Time

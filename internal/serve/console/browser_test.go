@@ -137,6 +137,7 @@ func TestBrowserAtFullSize(t *testing.T) {
 	p.until(`document.querySelectorAll("#nodes td:first-child").length == 10`)
 
 	p.shows("#latency", "1.5 ms")
+	p.shows("#latency strong", "4 ms")
 	for _, kind := range []string{"split", "merge", "snapshot"} {
 		p.marks(kind)
 	}

@@ -91,7 +91,8 @@ func (f *fleet) Survey(context.Context) (*admin.Survey, error) {
 		nodes = append(nodes, &admin.Node{
 			NodeStatus: &seampb.NodeStatus{Store: uint64(i + 1), Addr: fmt.Sprintf("db%03d:7400", i+1), Zone: fmt.Sprint("zone", i%3+1)},
 			Report: &seampb.InspectResponse{Activity: &seampb.Activity{Reads: 2 * n, FollowerReads: n / 2, Writes: n,
-				ReadSeconds: latency, WriteSeconds: latency},
+				ReadSeconds: latency, WriteSeconds: latency,
+				TransactionSeconds: &seampb.Histogram{Bounds: latency.Bounds, Counts: []uint64{0, 0, n, 0}}, Declined: n / 10},
 				DiskBytes: 100 << 30, FreeBytes: 5 << 30, ClockOffsetSeconds: -2, HotKeys: []*seampb.HotKey{{Key: []byte("house"), Rate: 100}}},
 		})
 	}

@@ -25,13 +25,15 @@ type historyView struct {
 }
 
 type sampleView struct {
-	Time        int64   `json:"time"`
-	Reads       float32 `json:"reads"`
-	Writes      float32 `json:"writes"`
-	Errors      float32 `json:"errors"`
-	ReadP99     float32 `json:"readP99,omitempty"`
-	WriteP99    float32 `json:"writeP99,omitempty"`
-	Unavailable uint32  `json:"unavailable"`
+	Time           int64   `json:"time"`
+	Reads          float32 `json:"reads"`
+	Writes         float32 `json:"writes"`
+	Errors         float32 `json:"errors"`
+	ReadP99        float32 `json:"readP99,omitempty"`
+	WriteP99       float32 `json:"writeP99,omitempty"`
+	Unavailable    uint32  `json:"unavailable"`
+	Transactions   float32 `json:"transactions"`
+	TransactionP99 float32 `json:"transactionP99,omitempty"`
 }
 
 type eventView struct {
@@ -72,7 +74,7 @@ func (c *console) recall() (*historyView, error) {
 func viewHistory(h *admin.History, every time.Duration) *historyView {
 	v := &historyView{Interval: every.Milliseconds(), Period: h.Period.Milliseconds(), Samples: []sampleView{}, Events: []eventView{}}
 	for _, s := range h.Samples {
-		v.Samples = append(v.Samples, sampleView{s.Time / 1e6, s.Reads, s.Writes, s.Errors, s.ReadP99, s.WriteP99, s.Unavailable})
+		v.Samples = append(v.Samples, sampleView{s.Time / 1e6, s.Reads, s.Writes, s.Errors, s.ReadP99, s.WriteP99, s.Unavailable, s.Transactions, s.TransactionP99})
 	}
 	for _, e := range h.Events {
 		v.Events = append(v.Events, eventView{e.Time / 1e6, e.Level, e.Message, e.Detail, e.Nodes})

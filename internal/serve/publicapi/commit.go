@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/api/seampb"
@@ -12,6 +13,17 @@ import (
 )
 
 func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apipb.TransferResponse, error) {
+	began := time.Now()
+	resp, err := s.transfer(ctx, r)
+	var e *apipb.Error
+	if err != nil {
+		e = failureOf(err).detail
+	}
+	s.count(r.RequestId, e, time.Since(began))
+	return resp, err
+}
+
+func (s *service) transfer(ctx context.Context, r *apipb.TransferRequest) (*apipb.TransferResponse, error) {
 	p := forWriting(ctx)
 	from, to, amount := p.key("from", r.From, nil), p.key("to", r.To, nil), p.amount(r.Amount)
 	id := p.transactionID(r.RequestId, r.RequestDate)
@@ -23,7 +35,7 @@ func (s *service) Transfer(ctx context.Context, r *apipb.TransferRequest) (*apip
 	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
 	}
-	got, err := s.c.Commit(ctx, client.NewTxn().Transfer(from, to, amount, floorOf(r.Min), ceilingOf(r.Max), onlyIf(r.MustExist, client.MustExist())), id)
+	got, err := s.c.Commit(ctx, client.NewTxn().Counted().Transfer(from, to, amount, floorOf(r.Min), ceilingOf(r.Max), onlyIf(r.MustExist, client.MustExist())), id)
 	if leg, ok := errors.AsType[*client.LegError](err); ok {
 		return nil, failureAt(leg.Key, leg.Total, got.Timestamp, leg.Err)
 	} else if err != nil {
@@ -52,8 +64,12 @@ func (s *service) BatchCommit(ctx context.Context, r *apipb.BatchCommitRequest) 
 
 // commitEach starts a transaction that reads only once there is room for its answer.
 func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction) ([]*apipb.BatchCommitResponse_Outcome, error) {
+	began := time.Now()
 	rooms, err := openRooms(ctx, int64(len(requests))*outcomeBytes)
 	if err != nil {
+		for _, r := range requests {
+			s.count(r.RequestId, failureOf(err).detail, time.Since(began))
+		}
 		return nil, err
 	}
 	defer rooms.close()
@@ -77,6 +93,10 @@ func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction
 		}, t.id)
 	}
 	wg.Wait()
+	took := time.Since(began) // each is answered with the last
+	for i, r := range requests {
+		s.count(r.RequestId, outcomes[i].Error, took)
+	}
 	return outcomes, nil
 }
 
@@ -91,7 +111,7 @@ type transaction struct {
 }
 
 func parseTransaction(ctx context.Context, r *apipb.Transaction) *transaction {
-	t := &transaction{parser: forWriting(ctx), txn: client.NewTxn().LimitReads()}
+	t := &transaction{parser: forWriting(ctx), txn: client.NewTxn().Counted().LimitReads()}
 	t.id = t.transactionID(r.RequestId, r.RequestDate)
 	if len(r.Conditions) == 0 && (len(r.Operations) == 0 || len(r.Otherwise) > 0) {
 		t.refuse(`a transaction with no conditions needs "operations", and has no "otherwise"`)

@@ -19,6 +19,7 @@ import (
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/serve/meter"
 )
 
 // marshaler refuses unknown fields, unlike the gateway's default.
@@ -40,7 +41,7 @@ type handler struct {
 
 // Handler serves the API under /v1/. seat returns the context of the calls of a
 // request's connection, or says why the node has no place for that.
-func Handler(c *client.Client, seat func(*http.Request) (context.Context, error)) (http.Handler, error) {
+func Handler(c *client.Client, m *meter.Transactions, seat func(*http.Request) (context.Context, error)) (http.Handler, error) {
 	gateway := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler),
 		runtime.WithDisablePathLengthFallback(),
@@ -59,7 +60,7 @@ func Handler(c *client.Client, seat func(*http.Request) (context.Context, error)
 			writeFailure(w, code, fail(apipb.Error_INVALID, "there is no %s %s; /v1/openapi.json lists the calls", r.Method, r.URL.Path))
 		}),
 	)
-	s := &service{c: c}
+	s := &service{c: c, meter: m}
 	return &handler{service: s, gateway: gateway, seat: seat}, errors.Join(
 		apipb.RegisterSeamHandlerServer(context.Background(), gateway, s),
 		gateway.HandlePath(http.MethodGet, "/v1/openapi.json", func(w http.ResponseWriter, _ *http.Request, _ map[string]string) {

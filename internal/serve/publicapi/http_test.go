@@ -16,7 +16,7 @@ func TestRequestThatFindsNoMemoryIsCountedAsShed(t *testing.T) {
 	t.Parallel()
 	pool := memory.NewPool(1<<10, 1)
 	account := pool.Open("test", false, func() {}, time.Now())
-	h, err := publicapi.Handler(nil, func(r *http.Request) (context.Context, error) { return memory.WithAccount(r.Context(), account), nil })
+	h, err := publicapi.Handler(nil, nil, func(r *http.Request) (context.Context, error) { return memory.WithAccount(r.Context(), account), nil })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/rpc"
+	"github.com/seamkv/seam/internal/serve/meter"
 )
 
 // maxBatch is how many keys or transactions one call may carry.
@@ -21,12 +22,13 @@ const maxBatch = 1000
 // service takes calls whose contexts have a certs.Grant and a memory.Account.
 type service struct {
 	apipb.UnimplementedSeamServer
-	c *client.Client
+	c     *client.Client
+	meter *meter.Transactions
 }
 
 // Register adds the API to a gRPC server.
-func Register(s *rpc.Server, c *client.Client) {
-	apipb.RegisterSeamServer(s.Through(answerInTime(refuseUnknownFields)), &service{c: c})
+func Register(s *rpc.Server, c *client.Client, m *meter.Transactions) {
+	apipb.RegisterSeamServer(s.Through(answerInTime(refuseUnknownFields)), &service{c: c, meter: m})
 }
 
 var errUnknownField = invalid("the request has a field that this node does not know")

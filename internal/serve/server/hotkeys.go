@@ -33,8 +33,26 @@ type hotKeys struct {
 // note costs most groups of requests one random number.
 func (h *hotKeys) note(reqs []arena.Request, now time.Duration) {
 	for i := rand.IntN(hotSample); i < len(reqs); i += hotSample {
-		if key := reqs[i].Key(); reqs[i].Read.GetChanges() == nil { // a feed asks for the first key of every range
+		// A feed asks for the first key of every range, and a step stands for many.
+		if key := reqs[i].Key(); reqs[i].Read.GetChanges() == nil && reqs[i].Write.GetStep() == nil {
 			h.count(string(key[:min(len(key), hotKeyBytes)]), now)
+		}
+	}
+}
+
+// NoteKeys takes each transaction that the node coordinates. It costs most of them one random number.
+func (s *Server) NoteKeys(t *seampb.Txn) {
+	const mostKeys = 16
+	if rand.IntN(hotSample) != 0 {
+		return
+	}
+	var seen []string
+	for part := range t.Parts {
+		if key := string(part.Key[:min(len(part.Key), hotKeyBytes)]); part.End == nil && !part.Computed && !slices.Contains(seen, key) {
+			s.hot.count(key, time.Since(s.epoch))
+			if seen = append(seen, key); len(seen) == mostKeys {
+				return
+			}
 		}
 	}
 }

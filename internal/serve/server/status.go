@@ -193,6 +193,7 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 	resp.Addr, resp.Draining = s.cfg.Addr, s.Draining()
 	own := s.Activity()
 	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds, resp.Activity.Errors = own.ReadSeconds, own.WriteSeconds, own.Errors
+	resp.Activity.TransactionSeconds, resp.Activity.Declined = own.TransactionSeconds, own.Declined
 	resp.DiskBytes, resp.FreeBytes = s.cfg.Disk()
 	resp.HotKeys, resp.ClockOffsetSeconds = s.hot.get(time.Since(s.epoch)), s.ClockOffset().Seconds()
 	members := s.members.Load()

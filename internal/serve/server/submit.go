@@ -117,16 +117,21 @@ func (t *ticket) settle(responses ...*seampb.Response) {
 	if t.writes {
 		latencies = &t.s.metrics.Writes
 	}
-	latencies.observe(now-t.arrived, n)
+	var steps int64
 	for _, resp := range responses {
 		if !t.writes {
 			t.s.large.note(resp, now)
+		} else if resp.Step != nil {
+			steps++
 		}
 		if e := resp.Error; e != nil && (e.Class() == seampb.Transient || e.Code == seampb.Error_UNKNOWN_OUTCOME) {
 			if t.s.metrics.Failed.Add(1); e.Code == seampb.Error_OVERLOADED {
 				t.s.noteOverload()
 			}
 		}
+	}
+	if latencies.Observe(now-t.arrived, n-steps); steps > 0 {
+		t.s.metrics.Steps.Observe(now-t.arrived, steps)
 	}
 }
 

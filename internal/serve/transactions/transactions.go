@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/serve/meter"
 	"github.com/seamkv/seam/internal/txn/coordinator"
 	"github.com/seamkv/seam/internal/txn/plan"
 )
@@ -30,6 +31,9 @@ type Config struct {
 	Now       func() int64
 	Outranked func() bool
 	Home      func(last []byte, moveOn bool) (store uint64, key []byte)
+	// Meter and NoteKeys are told of each transaction that it coordinates, unless they are nil.
+	Meter    *meter.Transactions
+	NoteKeys func(*seampb.Txn)
 	// Route is the directory's. A step would teach the client of only one range in each round.
 	Route func(key []byte) *seampb.Route
 	// Addresses lists the stores, and AddressOf gives that of one, or "".
@@ -83,6 +87,12 @@ func (k *call) answer() {
 	k.respond(resp)
 }
 
+func (k *call) answer() {
+	resp := k.Response()
+	k.s.count(k.Request(), k, resp)
+	k.respond(resp)
+}
+
 func (k *call) Gone() bool                    { return k.ctx.Err() != nil }
 func (k *call) Done(*coordinator.Transaction) { k.s.done = append(k.s.done, k) }
 
@@ -106,8 +116,12 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	k := &call{s: s, ctx: ctx, respond: respond}
 	if err := k.Plan(req.Txn.Txn); err != nil {
 		why := strings.TrimPrefix(err.Error(), plan.ErrInvalid.Error()+": ")
-		respond(&seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: why}})
+		resp := &seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: why}}
+		s.count(req.Txn.Txn, nil, resp)
+		respond(resp)
 		return
+	} else if s.cfg.NoteKeys != nil {
+		s.cfg.NoteKeys(req.Txn.Txn)
 	}
 	if req.Txn.Txn.NeedsVersionFour() {
 		if e := s.awaitsUpgrade(); e != nil {

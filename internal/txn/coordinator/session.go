@@ -201,7 +201,9 @@ func (s *session) commit(b *batch, step *seampb.SessionStep) {
 		s.Stats.Transactions += uint64(len(b.run))
 		ahead := fetchAhead(b.run, (*Transaction).fetchState)
 		for _, t := range b.run {
-			ahead()
+			if ahead(); !t.done {
+				t.timeline.Committed = s.now
+			}
 			t.confirm()
 		}
 	})

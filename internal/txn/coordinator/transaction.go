@@ -65,6 +65,8 @@ type state struct {
 	// full is set once a disk has had no room for it. It goes on only to find whether it is a repeat.
 	full bool
 
+	timeline Timeline
+
 	done     bool
 	outcome  *seampb.Outcome
 	replayed bool
@@ -120,6 +122,9 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 	}
 	return nil
 }
+
+// Request is what it was planned from.
+func (t *Transaction) Request() *seampb.Txn { return t.plan.Txn }
 
 // Outcome is what the transaction's last run decided. It counts only if its batch commits.
 func (t *Transaction) Outcome() *seampb.Outcome { return &t.run.Outcome }

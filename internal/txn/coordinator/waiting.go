@@ -29,8 +29,8 @@ type waiting struct {
 	// joined is set while it wants locks, and narrowed if not all of its own. Otherwise it waits until notBefore, or for its turn.
 	joined, narrowed bool
 	notBefore        time.Duration
-	// behind is set while it waits for another's claim.
-	behind bool
+	// behind is set while it waits for another's claim, and claimed if it ever has.
+	behind, claimed bool
 	// party is nil unless it has spans and has joined. alone is set once it has had to leave one for what the others did.
 	party *party
 	alone bool
@@ -79,6 +79,7 @@ func (s *session) admit() {
 			s.active, t.since, t.behind, s.guesses = append(s.active, t), s.now, false, s.guesses || t.computes
 			t.admittedIn = s.round
 			s.room.take(t.Share, lingeringPerPlace, t.weight)
+			t.timeline.Admitted = cmp.Or(t.timeline.Admitted, s.now)
 		}
 	}
 }
@@ -126,7 +127,7 @@ func (s *session) markWanted() {
 			continue
 		}
 		if t.behind = !t.joined && older.holdBack(t); t.behind {
-			t.since = s.now
+			t.since, t.claimed = s.now, true
 			continue
 		}
 		if t.hasSpans {
@@ -215,7 +216,7 @@ func (s *session) ready(t *Transaction) bool {
 			kept, holds = kept || l.keptIn == s.passes, true
 			continue
 		}
-		switch granted = false; {
+		switch granted, t.timeline.Lacked = false, l.Key; {
 		case s.noteRefusal(t, l, wants) && l.refusal == steps.Fenced:
 			fenced = l
 		case l.refusal == steps.Busy && (l.flight == nil || l.flight.sent < t.since || t.narrowed):

@@ -4,7 +4,7 @@
 import { drawChart } from "./chart.js";
 import { renderEarlier } from "./earlier.js";
 import { $, ago, bytes, count, element, lastWhere, plural, rate, rawKey, seconds } from "./format.js";
-import { History } from "./history.js";
+import { History, slowerP99 } from "./history.js";
 import { KeyMap } from "./map.js";
 import { Table } from "./table.js";
 
@@ -41,6 +41,7 @@ const nodes = new Table($("#nodes .rows"), [
   { title: "Leaders", width: "62px", number: true, by: (n) => n.leaders, show: (n) => count(n.leaders) },
   { title: "Req/s", width: "58px", number: true, by: (n) => n.rate || 0, show: (n) => rate(n.rate) },
   { title: "Write p99", width: "74px", number: true, by: (n) => n.writeP99 || 0, show: (n) => seconds(n.writeP99) },
+  { title: "Txn p99", width: "70px", number: true, by: (n) => n.transactionP99 || 0, show: (n) => seconds(n.transactionP99) },
   { title: "Errors/s", width: "66px", number: true, by: (n) => n.errors || 0, show: (n) => flagged(n.errors >= 1, rate(n.errors)) },
   { title: "Disk free", width: "120px", number: true, by: (n) => n.freeBytes / n.diskBytes || 0, show: diskSpace },
   { title: "Sync", width: "66px", number: true, by: (n) => n.sync ?? 0, show: (n) => seconds(n.sync) },
@@ -113,15 +114,19 @@ function renderHealth(view) {
 }
 
 function renderCharts() {
-  drawChart($("#throughput"), past, { format: rate, headline: (f) => f.reads + f.writes, series: [
+  drawChart($("#throughput"), past, { format: rate, headline: (f) => f.reads + f.writes + f.transactions, series: [
+    { name: "transactions", color: "third", of: (f) => f.transactions },
+    { name: "of them declined", text: rate(past.frames.at(-1).declined) },
     { name: "writes", color: "first", of: (f) => f.writes },
     { name: "reads", color: "second", of: (f) => f.reads },
-    { name: "of them by followers", color: "third", of: (f) => f.follower_reads },
+    { name: "of them by followers", text: rate(past.frames.at(-1).follower_reads) },
     { name: "errors", color: "bad", of: (f) => f.errors },
   ] });
-  drawChart($("#latency"), past, { format: seconds, floor: 1e-4, headline: (f) => f.writeP99, series: [
+  drawChart($("#latency"), past, { format: seconds, floor: 1e-4, headline: slowerP99, series: [
+    { name: "transaction p99", color: "third", of: (f) => f.transactionP99 },
+    { name: "transaction p50", text: seconds(past.frames.at(-1).transactionP50) },
     { name: "write p99", color: "first", of: (f) => f.writeP99 },
-    { name: "write p50", color: "third", of: (f) => f.writeP50 },
+    { name: "write p50", text: seconds(past.frames.at(-1).writeP50) },
     { name: "read p99", color: "second", of: (f) => f.readP99 },
   ] });
   drawChart($("#count"), past, { format: count, headline: (f) => f.ids.length, series: [

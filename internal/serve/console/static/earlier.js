@@ -2,6 +2,7 @@
 
 import { drawChart } from "./chart.js";
 import { $, clock, count, element, plural, rate, seconds } from "./format.js";
+import { slowerP99 } from "./history.js";
 import { Table } from "./table.js";
 
 const tones = { info: "", warn: "warn", error: "bad" };
@@ -32,12 +33,14 @@ export function renderEarlier(view) {
       { name: "at", text: worst && most(of) > 0 ? clock(worst.time) : "–" },
     ] });
   };
-  chart("#earlier-throughput", rate, (f) => f.reads + f.writes, [
+  chart("#earlier-throughput", rate, (f) => f.reads + f.writes + f.transactions, [
+    { name: "transactions", color: "third", of: (f) => f.transactions },
     { name: "writes", color: "first", of: (f) => f.writes },
     { name: "reads", color: "second", of: (f) => f.reads },
     { name: "errors", color: "bad", of: (f) => f.errors },
   ]);
-  chart("#earlier-latency", seconds, (f) => f.writeP99, [
+  chart("#earlier-latency", seconds, slowerP99, [
+    { name: "transaction p99", color: "third", of: (f) => f.transactionP99 },
     { name: "write p99", color: "first", of: (f) => f.writeP99 },
     { name: "read p99", color: "second", of: (f) => f.readP99 },
   ], 1e-4);

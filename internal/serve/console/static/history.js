@@ -4,7 +4,10 @@ import { rawKey } from "./format.js";
 
 const maxFrames = 300;
 const minFrames = 15;
-const counters = ["reads", "follower_reads", "writes", "splits", "merges", "snapshots_applied", "errors"];
+const counters = ["reads", "follower_reads", "writes", "splits", "merges", "snapshots_applied", "errors", "declined"];
+
+// slowerP99 is that of a frame's transactions or of its writes, of which it may have none.
+export const slowerP99 = (f) => Math.max(f.transactionP99 || 0, f.writeP99 || 0) || NaN;
 
 export class History {
   frames = [];
@@ -91,7 +94,7 @@ export class History {
     const elapsed = (view.time - previous.time) / 1000;
     const earlier = new Map(this.latest.nodes.map((n) => [n.id, n.activity]));
     const rates = Object.fromEntries(counters.map((name) => [name, 0]));
-    const [reads, writes] = [new Histogram(), new Histogram()];
+    const [reads, writes, transactions] = [new Histogram(), new Histogram(), new Histogram()];
     for (const node of view.nodes) {
       const [now, then] = [node.activity, earlier.get(node.id)];
       if (!now || !then) continue;
@@ -103,11 +106,16 @@ export class History {
       }
       reads.add(now.read_seconds, then.read_seconds);
       writes.add(now.write_seconds, then.write_seconds);
-      node.rate = (gain("reads") + gain("writes")) / elapsed;
+      transactions.add(now.transaction_seconds, then.transaction_seconds);
+      const own = { writes: new Histogram().add(now.write_seconds, then.write_seconds), transactions: new Histogram().add(now.transaction_seconds, then.transaction_seconds) };
+      node.rate = (gain("reads") + own.writes.total() + own.transactions.total()) / elapsed;
       node.errors = gain("errors") / elapsed;
-      node.writeP99 = new Histogram().add(now.write_seconds, then.write_seconds).quantile(0.99);
+      node.writeP99 = own.writes.quantile(0.99);
+      node.transactionP99 = own.transactions.quantile(0.99);
     }
-    return { ...rates, readP99: reads.quantile(0.99), writeP99: writes.quantile(0.99), writeP50: writes.quantile(0.5) };
+    // A store's own count of writes has the steps of transactions, which are no caller's requests.
+    return { ...rates, writes: writes.total() / elapsed, transactions: transactions.total() / elapsed, readP99: reads.quantile(0.99),
+      writeP99: writes.quantile(0.99), writeP50: writes.quantile(0.5), transactionP99: transactions.quantile(0.99), transactionP50: transactions.quantile(0.5) };
   }
 }
 
@@ -121,9 +129,13 @@ class Histogram {
     return this;
   }
 
+  total() {
+    return this.counts.reduce((a, b) => a + b, 0);
+  }
+
   // quantile interpolates inside a bucket, as Prometheus does.
   quantile(q) {
-    let wanted = q * this.counts.reduce((a, b) => a + b, 0);
+    let wanted = q * this.total();
     for (const [i, n] of this.counts.entries()) {
       const low = this.bounds[i - 1] ?? 0;
       if (n > 0 && wanted <= n) return low + ((this.bounds[i] ?? low) - low) * (wanted / n);
