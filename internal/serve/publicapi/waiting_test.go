@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/serve/meter"
 	"github.com/seamkv/seam/internal/serve/publicapi"
 	"github.com/seamkv/seam/internal/testing/bystep"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -78,7 +79,7 @@ func TestWritesThatWaitLeaveRoomForOthersAnswers(t *testing.T) {
 func TestAnswerOverHTTPOutlastsTheServersWriteTimeout(t *testing.T) {
 	c := start(t, testcluster.Config{Nodes: 1})
 	account := memory.NewPool(1<<30, 1).Open("test", false, func() {}, time.Now())
-	handler, err := publicapi.Handler(c.client(), func(r *http.Request) (context.Context, error) {
+	handler, err := publicapi.Handler(c.client(), new(meter.Transactions), func(r *http.Request) (context.Context, error) {
 		return certs.WithGrant(memory.WithAccount(r.Context(), account), &certs.Grant{Role: certs.Client}), nil
 	})
 	must(t, err)

@@ -17,7 +17,7 @@ func (s *Service) count(t *seampb.Txn, k *call, resp *seampb.Response) {
 	}
 	o, now, took := outcomeOf(t, resp), time.Since(s.epoch), time.Duration(max(t.Age, 0))
 	if k != nil {
-		took += now - k.Arrived
+		took = s.ageOf(t, k) + now - k.Arrived
 	}
 	if !t.Counted {
 		m.Count(o, took)
@@ -30,6 +30,17 @@ func (s *Service) count(t *seampb.Txn, k *call, resp *seampb.Response) {
 		id = nil
 	}
 	m.NoteSlow(id, o, took, func() []any { return k.waits(t, resp, now) })
+}
+
+// ageOf is how long a call had taken when it arrived. Only the clocks show a wait in the network, or in the socket of a node that
+// was frozen. They differ a little, and a client's may be quite wrong before it has heard from a node.
+func (s *Service) ageOf(t *seampb.Txn, k *call) time.Duration {
+	const noise = 10 * time.Millisecond
+	age := time.Duration(max(t.Age, 0))
+	if unseen := time.Duration(s.clock.Load()-t.Asked) + k.Arrived - age; noise < unseen && unseen < k.Deadline-k.Arrived {
+		return age + unseen
+	}
+	return age
 }
 
 func outcomeOf(t *seampb.Txn, resp *seampb.Response) meter.Outcome {
@@ -54,7 +65,7 @@ func (k *call) waits(t *seampb.Txn, resp *seampb.Response, now time.Duration) (a
 		ends time.Duration
 		key  []byte
 	}
-	from, longest, most := k.Arrived-time.Duration(max(t.Age, 0)), stage{}, time.Duration(-1)
+	from, longest, most := k.Arrived-k.s.ageOf(t, k), stage{}, time.Duration(-1)
 	for _, s := range []stage{
 		{"client", k.Arrived, nil}, {"queue", line.Admitted, nil}, {"locks", line.Ran, line.Lacked},
 		{"commit", line.Committed, line.Home}, {"apply", now - k.Pause(), line.Slowest}, {"rationing", now, line.Slowest},

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -52,6 +53,8 @@ type Service struct {
 	epoch    time.Time
 	wake     chan struct{}
 	spreader spreader
+	// clock is the cluster's, less the time since epoch.
+	clock atomic.Int64
 
 	mu      sync.Mutex
 	inbox   inbox
@@ -255,6 +258,7 @@ func (s *Service) answer() {
 	if done := s.done; len(done) > 0 {
 		s.done = nil
 		go func() {
+			s.clock.Store(s.cfg.Now() - int64(time.Since(s.epoch)))
 			for _, k := range done {
 				if k.Pause() > 0 {
 					time.AfterFunc(k.Pause(), k.answer)
