@@ -12,7 +12,8 @@ import (
 // The call is nil if it was refused before it began.
 func (s *Service) count(t *seampb.Txn, k *call, resp *seampb.Response) {
 	m := s.cfg.Meter
-	if m == nil || len(t.GetRequestId()) == 0 || resp.Error.GetUnfit() && resp.Error.Class() == seampb.Transient { // its client asks another at once
+	sentOn := resp.Error.GetUnfit() && resp.Error.Class() == seampb.Transient || len(resp.Error.GetContended()) > 0 // its client asks another node at once
+	if m == nil || len(t.GetRequestId()) == 0 || sentOn {
 		return
 	}
 	o, now, took := outcomeOf(t, resp), time.Since(s.epoch), time.Duration(max(t.Age, 0))

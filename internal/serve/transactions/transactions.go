@@ -87,11 +87,6 @@ type call struct {
 func (k *call) answer() {
 	resp := k.Response()
 	resp.Spread = k.spreads
-	k.respond(resp)
-}
-
-func (k *call) answer() {
-	resp := k.Response()
 	k.s.count(k.Request(), k, resp)
 	k.respond(resp)
 }

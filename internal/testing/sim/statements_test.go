@@ -96,7 +96,9 @@ func (b *bank) enter(t *seampb.Txn) *entry {
 func (b *bank) send(e *entry) {
 	b.open++
 	var call *Call
-	call = pick(b.Cluster, b.tellers[0], b.tellers[0], pick(b.Cluster, b.tellers...)).TransactUnjudged(e.Txn, 5*time.Second, func(response *seampb.Response) {
+	teller := pick(b.Cluster, b.tellers[0], b.tellers[0], pick(b.Cluster, b.tellers...))
+	teller.Shares, teller.Yields = b.config.Seed%2 == 0 && !b.config.Still, teller != b.tellers[0]
+	call = teller.TransactUnjudged(e.Txn, 5*time.Second, func(response *seampb.Response) {
 		if b.open--; response.Error != nil {
 			b.open++
 			b.After(50*time.Millisecond, func() { b.open--; b.send(e) })

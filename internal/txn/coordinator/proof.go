@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -113,10 +112,12 @@ func (s *session) answerOnceProved(t *Transaction, first *seampb.Outcome, replay
 
 // grantSettles reports whether a range could say no more of an effect than its grant has.
 func (t *Transaction) grantSettles(e steps.Effect, ts int64) bool {
-	return !e.IsSpan() && e.Did != steps.Added && slices.ContainsFunc(t.uses, func(u use) bool {
-		l := u.slot
-		return l != nil && !l.adds && bytes.Equal(l.Key, e.Key) && (e.Did == steps.Wrote && l.cell.Modified == ts || l.memory.lacksHistory(ts))
-	})
+	leg := t.plan.KeyLeg(e.Key)
+	if e.IsSpan() || e.Did == steps.Added || leg < 0 || !t.plan.Legs[leg].Writes {
+		return false
+	}
+	l := t.uses[leg].slot
+	return l != nil && !l.adds && (e.Did == steps.Wrote && l.cell.Modified == ts || l.memory.lacksHistory(ts))
 }
 
 // lacksHistory goes by the records of generated IDs, which last as long as the history.

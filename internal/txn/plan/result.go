@@ -34,22 +34,21 @@ func (p *Plan) Result(outcome *seampb.Outcome, replayed bool) *seampb.TxnResult 
 	return result
 }
 
-// Changed reports whether an outcome has the transaction write a key.
+// Changed reports whether an outcome has the transaction write a key that it names. The proof of a repeat asks about those that it computed.
 func (p *Plan) Changed(outcome *seampb.Outcome, key []byte) bool {
 	if outcome.Declined() != nil {
 		return false
 	} else if p.hasSpans {
 		return slices.ContainsFunc(p.steps, func(s step) bool { return p.changes(s, outcome, key) })
 	}
-	leg := p.KeyLeg(key)
-	if leg != noLeg {
+	if leg := p.KeyLeg(key); leg != noLeg {
 		for s := range p.writesOf(leg) {
 			if outcome.Takes(s.guard) {
 				return true
 			}
 		}
 	}
-	return (leg == noLeg || !p.Legs[leg].Writes) && slices.ContainsFunc(outcome.Keys, func(k []byte) bool { return bytes.Equal(k, key) })
+	return false
 }
 
 func (p *Plan) changes(s step, outcome *seampb.Outcome, key []byte) bool {
