@@ -26,7 +26,7 @@ func TestTrustIsSafeOnlyOnceAnotherStoreHasSavedIt(t *testing.T) {
 		eventually(t, "a try to begin", func() bool {
 			leader.mu.Lock()
 			defer leader.mu.Unlock()
-			return len(leader.unlodged) == 0
+			return len(leader.lodger.unlodged) == 0
 		})
 	}
 

@@ -77,7 +77,7 @@ type Membership struct {
 	review  chan struct{}
 	poke    chan struct{} // asks for a refresh ahead of the tick
 	unsaved chan struct{}
-	lodge   chan struct{} // says that some trusts are unlodged
+	lodger  *lodger
 
 	// These each make one job exclusive, and are taken before mu.
 	founding, promising, adopting, refreshing, saving sync.Mutex
@@ -99,9 +99,6 @@ type Membership struct {
 	unanswered map[place]silence
 	// informedBy has the stores whose news has once been read to its end.
 	informedBy map[uint64]bool
-	// lodged are the trusts that another store has saved, and unlodged the stores for whose trusts a range waits.
-	lodged   map[uint64][]*Trust
-	unlodged map[uint64]bool
 	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
 	aliveHash uint64
 	stirredAt time.Time
@@ -121,13 +118,12 @@ func newMembership(cfg Config) *Membership {
 		cfg: cfg, self: self, started: time.Now(), run: rand.Uint64() | 1,
 		joined: make(chan struct{}), fenced: make(chan error, 1), spread: make(chan struct{}),
 		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), review: make(chan struct{}, 1),
-		lodge: make(chan struct{}, 1), lodged: map[uint64][]*Trust{}, unlodged: map[uint64]bool{},
 		protocol: NewProtocol(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
 		adopted:  cfg.Saved.identity != nil,
 		seeds:    map[string]uint64{}, searches: map[string]*search{}, undialed: map[place]bool{}, unanswered: map[place]silence{},
 		cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, neighbors: map[place]context.CancelFunc{},
 	}
-	m.roster = m.protocol.roster
+	m.roster, m.lodger = m.protocol.roster, newLodger(m)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	for _, addr := range cfg.Self.Seeds {
 		m.seeds[addr] = 0
@@ -171,7 +167,7 @@ func Start(cfg Config) (*Membership, error) {
 	cfg.Endpoint.Handle(transport.Lane_GREETING, m.welcome)
 	m.wg.Go(m.maintain)
 	m.wg.Go(m.keepSaved)
-	m.wg.Go(m.keepLodged)
+	m.wg.Go(m.lodger.run)
 	m.wg.Go(m.keepReviewed)
 	return m, nil
 }
