@@ -2507,8 +2507,10 @@ type Member struct {
 	// of those who voted before and of those who will vote after. A joining member
 	// is only among the latter, and a leaving one only among the former. Afterwards
 	// the leaving one is a learner, until it is removed.
-	Joining       bool `protobuf:"varint,5,opt,name=joining,proto3" json:"joining,omitempty"`
-	Leaving       bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Joining bool `protobuf:"varint,5,opt,name=joining,proto3" json:"joining,omitempty"`
+	Leaving bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// A learner that voted until its store was dead. It needs version.Four.
+	Reserve       bool `protobuf:"varint,7,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2574,6 +2576,13 @@ func (x *Member) GetJoining() bool {
 func (x *Member) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *Member) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
 	}
 	return false
 }
@@ -3759,13 +3768,14 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\breplicas\x18\x98\x02 \x01(\rR\breplicas\x12 \n" +
 	"\vleader_zone\x18\x99\x02 \x01(\tR\n" +
 	"leaderZone\x12\x18\n" +
-	"\acluster\x18\x0f \x01(\tR\acluster\"\x86\x01\n" +
+	"\acluster\x18\x0f \x01(\tR\acluster\"\xa0\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x18\n" +
 	"\ajoining\x18\x05 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x06 \x01(\bR\aleaving\"^\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x18\n" +
+	"\areserve\x18\a \x01(\bR\areserve\"^\n" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +

@@ -306,7 +306,7 @@ func (r *roster) view(now time.Time) *View {
 		}
 	}
 	v := &View{Members: make([]Member, 0, len(r.entries)), Version: r.version, Outdated: r.outdated(), Ended: r.ended()}
-	missed := r.missed(r.credible(now, v))
+	missed, silentFor := r.missed(r.credible(now, v)), map[uint64]time.Duration{}
 	for _, e := range r.entries {
 		m := Member{Store: e.Store, Facts: e.Facts, Excluded: e.gone(), Leaving: e.Mark.GetKind() == Mark_LEAVING}
 		m.WrittenOff, m.CalledOff = e.WriteOff.GetStands(), !e.WriteOff.GetStands() && e.WriteOff.GetCallOffs() > 0
@@ -335,6 +335,9 @@ func (r *roster) view(now time.Time) *View {
 		default:
 			m.Status = placement.Dead
 		}
+		if m.Status != placement.Live && !m.Displaced && !setAside[e.Store] {
+			silentFor[e.Store] = max(now.Sub(e.silentSince), 1)
+		}
 		v.Members = append(v.Members, m)
 	}
 	slices.SortFunc(v.Members, func(a, b Member) int { return cmp.Compare(a.Store, b.Store) })
@@ -343,11 +346,18 @@ func (r *roster) view(now time.Time) *View {
 		f, u := m.Facts, m.Facts.GetUsage()
 		stores[i] = placement.Store{
 			ID: m.Store, Incarnation: f.GetIncarnation(), Zone: f.GetZone(), Machine: f.GetMachine(),
-			Status: m.Status, Draining: f.GetDraining() || f.GetShut(), Leaving: m.Leaving, WrittenOff: m.WrittenOff, Full: f.GetFull(),
+			Status: m.Status, SilentFor: silentFor[m.Store], Draining: f.GetDraining() || f.GetShut(), Leaving: m.Leaving, WrittenOff: m.WrittenOff, Full: f.GetFull(),
 			Unusable: m.Unusable, Replicas: int(u.GetReplicas()), Leaders: int(u.GetLeaders()), Load: float64(u.GetLoad()),
 			ReplicasOfFive: int(u.GetReplicasOfFive()), LeadersOfFive: int(u.GetLeadersOfFive()), ZonedLeaders: int(u.GetZonedLeaders()),
 			Shed: u.GetSlowness().GetShed(), ClockFloor: u.GetClockFloor(),
 			Bytes: u.GetDataBytes(), DiskBytes: u.GetDiskBytes(), FreeBytes: u.GetFreeBytes(),
+		}
+	}
+	placement.SpareZones(stores, r.deadAfter)
+	for i, s := range stores {
+		if v.Members[i].Status != s.Status {
+			v.Members[i].Status = s.Status
+			v.expireBy(now.Add(placement.ZoneDeadAfter(r.deadAfter) - s.SilentFor))
 		}
 	}
 	v.Cluster = placement.NewCluster(stores)

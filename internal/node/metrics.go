@@ -110,6 +110,7 @@ func (s scrape) store(st store.Stats) {
 	s.counter("elections_total", "Elections won here, leadership transfers included.", st.Elections)
 	s.counter("failovers_total", "Times that a follower gave up on its leader.", st.Failovers)
 	s.counter("comparisons_total", "Consistency checks of a range's replicas, counted by the leader.", st.ConsistencyChecks)
+	s.counter("voters_dropped_early_total", "Dead voters that the leaders here have dropped before they had successors.", st.DroppedEarly)
 	s.counter("disagreements_total", "Consistency checks, and merges, that found a difference between replicas.", st.Disagreements)
 	s.counter("replicas_outvoted_total", "Replicas on this store whose data was found to be wrong.", st.Diverged)
 	s.gauge("replicas_wrong", "Diverged replicas on this store that are not yet replaced.", float64(st.Wrong))

@@ -37,6 +37,7 @@ func (s *Settings) Definitions() []Definition {
 		{"request.max-bytes", "room for one key's request IDs; past it they are kept in other ranges, and cost a transaction each", size{&s.RequestMaxBytes, 1 << 10}},
 		{"request.slow-after", "a transaction that takes this long may be logged, with where it waited", duration{&s.SlowAfter, time.Millisecond}},
 		{"node.dead-after", "silence after which a node's replicas are rebuilt elsewhere", duration{&s.NodeDeadAfter, time.Second}},
+		{"node.drop-after", "how long a range of three waits for a dead node's successor, before it goes on with two voters so that those may reboot", duration{&s.NodeDropAfter, 0}},
 		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", factor{&s.NodeSlowFactor}},
 		{"node.max-version", "the cluster stays at or below this version; 0 is no limit", count{&s.NodeMaxVersion, 0}},
 		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},

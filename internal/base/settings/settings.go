@@ -20,6 +20,7 @@ type Settings struct {
 	RequestMaxBytes int64         // request.max-bytes
 	SlowAfter       time.Duration // request.slow-after
 	NodeDeadAfter   time.Duration // node.dead-after
+	NodeDropAfter   time.Duration // node.drop-after
 	NodeSlowFactor  float64       // node.slow-factor; 0 is never
 	// node.max-version keeps "seam upgrade" from passing a version. It is off (0) by default, as nothing else raises one. Set
 	// it to found a cluster that an earlier release can join.
@@ -51,6 +52,7 @@ func Default() Settings {
 		RequestMaxBytes: 256 << 20,
 		SlowAfter:       100 * time.Millisecond,
 		NodeDeadAfter:   5 * time.Minute,
+		NodeDropAfter:   time.Second, // within which a small range is repaired
 		NodeSlowFactor:  1.5,
 		NodeMemory:      4 << 30,
 		SnapshotBudget:  1 << 30,

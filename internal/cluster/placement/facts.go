@@ -31,6 +31,8 @@ type Store struct {
 	Incarnation   uint64
 	Zone, Machine string
 	Status        Status
+	// SilentFor is how long it has not answered. It is 0 if it does, or is known to have lost its disk.
+	SilentFor time.Duration
 	// Unusable stores answer gossip, but not their peers' data: behind a firewall, say,
 	// or with a hung disk. They are Silent, and then Dead, like any other.
 	Unusable bool
@@ -62,6 +64,8 @@ type Member struct {
 	// Joining and Leaving mark the voters that a joint configuration adds and takes
 	// away. A Learner that is Leaving has been taken away, and only waits to be removed.
 	Learner, Joining, Leaving bool
+	// Reserve marks a learner that was dropped early.
+	Reserve bool
 	// Reachable is first-hand and fresh, unlike Store.Status.
 	Reachable bool
 	CaughtUp  bool
@@ -113,6 +117,9 @@ type Range struct {
 	SplitWaits bool
 	// Disputed is set while its replicas differ. It then keeps its voters, since any may be the only right one (R22).
 	Disputed bool
+	// MayDropEarly is set if nothing but placement keeps a dead voter from being dropped before it has a successor.
+	// MayReserve is set if it can then be kept.
+	MayDropEarly, MayReserve bool
 	// Backlog is how many learners and snapshots the leader's store is busy with,
 	// and Held how many replicas it has. Both are first-hand.
 	Backlog, Held int
@@ -135,6 +142,8 @@ const (
 	Remove
 	// Transfer hands leadership to the store.
 	Transfer
+	// Reserve keeps the store's learner, which has just left the voters.
+	Reserve
 )
 
 // Step is the next single change to a range.
@@ -145,6 +154,8 @@ type Step struct {
 	Second uint64
 	// Repair marks a step that restores safety, and so goes before any merge.
 	Repair bool
+	// Early marks the drop of a dead voter that keeps its data.
+	Early bool
 	// BeforeSplit marks a step of a move that a split should wait for, or with Stay,
 	// a move that is waiting for its turn.
 	BeforeSplit bool

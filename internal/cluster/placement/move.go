@@ -31,12 +31,14 @@ func (p *plan) finishMove(needsRepair bool) Step {
 	}
 	var step Step
 	for _, m := range p.r.Members {
-		if !m.Learner {
+		if !m.Learner || p.resting(m) {
 			continue
 		}
 		s := p.store(m.Store)
 		switch {
-		case m.Leaving:
+		case m.Leaving && p.keeps(m):
+			return Step{Action: Reserve, Store: s.ID, Repair: true, Reason: "it may return"}
+		case m.Leaving, m.Reserve && !p.keeps(m) && !(m.CaughtUp && len(p.voters) < Replication && !p.doomed(s) && !p.r.Disputed):
 			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "it votes no more"}
 		case p.r.Disputed:
 			return Step{Action: Remove, Store: s.ID, Repair: true, Reason: "the range is disputed"}
@@ -239,7 +241,7 @@ func (p *plan) likely(kept []*store, failed func(uint64) bool) (stores []*store)
 // either way, or fewer, and without it survives their reboots (R19).
 func (p *plan) dropGone() Step {
 	i := slices.IndexFunc(p.voters, func(s *store) bool { return s.Status == Gone && s != p.leader })
-	if i < 0 || slices.ContainsFunc(p.r.Members, func(m Member) bool { return m.Joining || m.Leaving }) || !p.canDoWithout(p.voters[i]) {
+	if i < 0 || slices.ContainsFunc(p.r.Members, Member.changing) || !p.canDoWithout(p.voters[i]) {
 		return Step{}
 	}
 	return Step{Action: EnterJoint, Outgoing: p.voters[i].ID, Repair: true, Reason: "its store is gone"}

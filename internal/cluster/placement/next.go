@@ -54,10 +54,13 @@ func (p *plan) next() Step {
 	if step := p.dropGone(); step.Action != Stay {
 		return step
 	}
+	if step := p.dropDead(); step.Action != Stay {
+		return step
+	}
 	r := p.r
 	healthy := p.healthy()
 	needsRepair := healthy < p.c.replicas
-	if len(p.voters) < len(r.Members) || slices.ContainsFunc(r.Members, Member.joint) {
+	if len(p.voters)+oneIf(slices.ContainsFunc(r.Members, p.resting)) < len(r.Members) || slices.ContainsFunc(r.Members, Member.joint) {
 		step := p.finishMove(needsRepair)
 		step.Repair = step.Action != Stay && (needsRepair || step.Repair)
 		return step

@@ -208,7 +208,7 @@ func New(c Config) *Controller {
 	return &Controller{
 		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, replica: c.Range, meter: c.Meter,
 		group: c.Group, replicator: c.Replicator, elector: c.Elector, tally: c.Tally,
-		since: now, sources: map[uint64]*wire.Digest{}, moves: moves{settledAt: now + reconcileInterval/2},
+		since: now, sources: map[uint64]*wire.Digest{}, moves: moves{settledAt: now + reconcileInterval/2, reserveAwayAt: now},
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -24,6 +25,8 @@ type moves struct {
 	settledAt, movedAt time.Duration
 	// failed are the stores of the learners that were last given up on.
 	failed []uint64
+	// deadSince is when a voter was first seen to be dead, or 0. reserveAwayAt is when the reserve last did not answer.
+	deadSince, reserveAwayAt time.Duration
 }
 
 // nextPlacement asks the policy for the range's next move.
@@ -35,10 +38,11 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		Left:       boundFor(ctl.env.Directory.Before(desc.Start).GetRange()),
 		Newborn:    now < ctl.meter.splitAt+3*reconcileInterval/2,
 		Settled:    ctl.state().Steady() && ctl.engagedTo() == 0 && now >= ctl.moves.settledAt,
-		Backlog:    max(ctl.host.SnapshotBacklog(), ctl.pacing.learners.note(now, ctl.desc().Id, ctl.state().LearnerStore())),
+		Backlog:    max(ctl.host.SnapshotBacklog(), ctl.pacing.learners.note(now, ctl.desc().Id, ctl.state().FillingStore())),
 		Held:       ctl.host.Held(),
 		SplitWaits: ctl.splitKeyByHand() != nil || ctl.tooLarge() && !ctl.search.indivisible,
 		Bytes:      ctl.data().DataBytes(), Dying: ctl.dying(), Disputed: ctl.state().Disputed,
+		MayDropEarly: ctl.mayDropEarly(), MayReserve: ctl.env.Versions.MayWrite(version.Four),
 	}
 	if len(desc.End) > 0 {
 		facts.Right = boundFor(ctl.env.Directory.Lookup(desc.End).GetRange())
@@ -52,7 +56,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 	for _, m := range desc.Members {
 		pace := ctl.env.Peers.Pace(m.Store)
 		member := placement.Member{
-			Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving,
+			Store: m.Store, Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving, Reserve: m.Reserve,
 			Reachable: true, CaughtUp: true, Diverged: ctl.state().HasDiverged(m.Replica) || ctl.state().Taints(m.Replica),
 			Wait: pace.Waits.Sum(), Shed: pace.Shed,
 		}
@@ -63,14 +67,41 @@ func (ctl *Controller) nextPlacement() placement.Step {
 			member.CaughtUp = member.Reachable && ctl.replicator.CaughtUp(m.Replica) && now >= ctl.transfer.failures[m.Replica].retryAt
 			member.Lagging = ctl.env.Peers.Lagging(m.Store)
 			member.SlowToTakeOver = !ctl.env.Peers.Disk(m.Store).WorthLeading(ctl.env.Peers.Disk(ctl.env.Store))
-			if m.Learner && !member.CaughtUp {
-				member.StalledFor = ctl.replicator.StalledFor(m.Replica)
+			if m.Reserve && !member.Reachable {
+				ctl.moves.reserveAwayAt = now
+			} else if m.Learner && !member.CaughtUp {
+				if member.StalledFor = ctl.replicator.StalledFor(m.Replica); m.Reserve {
+					member.StalledFor = min(member.StalledFor, now-ctl.moves.reserveAwayAt)
+				}
 				ctl.ReconcileIn(retrySoon)
 			}
 		}
 		facts.Members = append(facts.Members, member)
 	}
 	return placement.Next(ctl.env.Cluster(), facts, ctl.clock.Rand())
+}
+
+// mayDropEarly reports whether a voter has been dead for node.drop-after, and the other two are
+// no copies of each other. The dead one is then not the last that could show the leader to be wrong (R22).
+func (ctl *Controller) mayDropEarly() bool {
+	s, now := ctl.state(), ctl.clock.Now()
+	i := slices.IndexFunc(s.Range.Members, func(m *seampb.Member) bool {
+		store, _ := ctl.env.Cluster().Store(m.Store)
+		return !m.Learner && store.Status == placement.Dead
+	})
+	if i < 0 || len(s.Range.Voters()) != placement.Replication || s.UnderVerdict() || ctl.sawDifference() || !ctl.env.Versions.MayWrite(version.Four) {
+		ctl.moves.deadSince = 0
+		return false
+	}
+	if ctl.moves.deadSince == 0 {
+		ctl.moves.deadSince = now
+		clear(ctl.sources)
+	}
+	if dead := s.Range.Members[i]; ctl.NeedsWitness(dead.Store) {
+		ctl.askForSources(dead.Replica)
+		return false
+	}
+	return now >= ctl.moves.deadSince+ctl.env.Settings().NodeDropAfter
 }
 
 // boundFor returns the stores that a range is on its way to, or else is on.
@@ -102,7 +133,10 @@ func (ctl *Controller) takeStep(step placement.Step) bool {
 		return false
 	}
 	ctl.moves.movedAt, ctl.moves.settledAt = ctl.clock.Now(), ctl.clock.Now()+unsettledFor
-	if step.Action == placement.Remove && !ctl.desc().OnStore(step.Store).Leaving {
+	if step.Early {
+		ctl.env.Counters.DroppedEarly.Add(1)
+	}
+	if m := ctl.desc().OnStore(step.Store); step.Action == placement.Remove && !m.Leaving && !m.Reserve {
 		ctl.moves.failed = append(ctl.moves.failed[max(0, len(ctl.moves.failed)+1-maxFailed):], step.Store)
 	}
 	ctl.logger().Info("changing members", "change", change.Kind.String(),
@@ -115,6 +149,7 @@ var memberChangeKinds = map[placement.Action]wire.MemberChange_Kind{
 	placement.EnterJoint: wire.MemberChange_ENTER_JOINT,
 	placement.LeaveJoint: wire.MemberChange_LEAVE_JOINT,
 	placement.Remove:     wire.MemberChange_REMOVE_LEARNER,
+	placement.Reserve:    wire.MemberChange_RESERVE,
 }
 
 // SnapshotSettled is called when a follower has installed a snapshot, or when they keep failing.

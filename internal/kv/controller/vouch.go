@@ -96,7 +96,7 @@ func (ctl *Controller) dropsWitness(step placement.Step) bool {
 }
 
 func (ctl *Controller) droppedWitnesses(step placement.Step) []uint64 {
-	if step.Action != placement.EnterJoint || step.Outgoing == 0 {
+	if step.Action != placement.EnterJoint || step.Outgoing == 0 || step.Early {
 		return nil
 	}
 	return slices.DeleteFunc([]uint64{step.Outgoing, step.Second}, func(id uint64) bool {

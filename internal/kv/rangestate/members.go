@@ -17,6 +17,8 @@ import (
 // Even one voter is added or removed through a joint configuration (R20). Otherwise a replica
 // could be two configurations behind, and take a restored disk for part of a wide quorum (R19).
 // Between three voters and five, two may join or leave in the same one.
+//
+// If A is dropped early, RESERVE takes the place of the last entry. A is then a learner that may vote again (R45).
 
 // Allows reports whether a change of members would take effect.
 func (s State) Allows(c *wire.MemberChange) bool {
@@ -30,6 +32,8 @@ func (s State) Allows(c *wire.MemberChange) bool {
 		return member == nil
 	case wire.MemberChange_REMOVE_LEARNER:
 		return member.GetLearner()
+	case wire.MemberChange_RESERVE:
+		return member.GetLearner() && member.Leaving
 	case wire.MemberChange_ENTER_JOINT: // it names a new learner, a voter or both, and leaves a voter
 		joins, leaves := member.GetLearner() && !member.Leaving, outgoing != nil && !outgoing.Learner
 		return joins == (c.Store != 0) && leaves == (c.Outgoing != 0) && (joins || leaves && len(desc.Voters()) > 1) && s.allowsSecond(c)
@@ -65,7 +69,7 @@ func (s State) changeMembers(c *wire.Change, at Position) State {
 		desc.NextReplica++
 	case wire.MemberChange_ENTER_JOINT:
 		if member != nil {
-			member.Learner, member.Joining = false, true
+			member.Learner, member.Joining, member.Reserve = false, true, false
 		}
 		if outgoing := desc.OnStore(change.Outgoing); outgoing != nil {
 			outgoing.Leaving = true
@@ -74,7 +78,7 @@ func (s State) changeMembers(c *wire.Change, at Position) State {
 			desc.Unheard = desc.Generation + 2 // it is a member for two more entries
 		}
 		if second := desc.OnStore(change.Second); second.GetLearner() {
-			second.Learner, second.Joining = false, true
+			second.Learner, second.Joining, second.Reserve = false, true, false
 		} else if second != nil {
 			if second.Leaving = true; change.Unheard {
 				desc.Unheard++ // one of the two is removed an entry later
@@ -84,6 +88,8 @@ func (s State) changeMembers(c *wire.Change, at Position) State {
 		for _, m := range desc.Members {
 			m.Learner, m.Joining = m.Learner || m.Leaving, false
 		}
+	case wire.MemberChange_RESERVE:
+		member.Leaving, member.Reserve = false, true
 	case wire.MemberChange_REMOVE_LEARNER:
 		next.Diverged = slices.DeleteFunc(next.Diverged, func(id uint64) bool { return id == member.Replica })
 		if member.Replica == next.Tainted {
@@ -110,6 +116,14 @@ func (s State) record(record *wire.Incarnations) State {
 // LearnerStore returns 0 if the range has no learner.
 func (s State) LearnerStore() uint64 {
 	if i := slices.IndexFunc(s.Range.Members, (*seampb.Member).GetLearner); i >= 0 {
+		return s.Range.Members[i].Store
+	}
+	return 0
+}
+
+// FillingStore is LearnerStore, but passes over a reserve.
+func (s State) FillingStore() uint64 {
+	if i := slices.IndexFunc(s.Range.Members, func(m *seampb.Member) bool { return m.Learner && !m.Reserve }); i >= 0 {
 		return s.Range.Members[i].Store
 	}
 	return 0

@@ -56,12 +56,12 @@ func (s State) judge(c *wire.Change) State {
 	return next
 }
 
-// pairedWith returns the other learners, if two are joining or two are leaving. That is never so before version.Strict.
+// pairedWith returns the other learners, if two are joining, two are leaving, or one is a reserve. That is never so before version.Strict.
 func (s State) pairedWith(learner *seampb.Member) (others []uint64) {
 	paired := false
 	for _, m := range s.Range.Members {
 		if m.Learner && m != learner {
-			others, paired = append(others, m.Replica), paired || m.Leaving == learner.Leaving
+			others, paired = append(others, m.Replica), paired || m.Leaving == learner.Leaving || m.Reserve || learner.Reserve
 		}
 	}
 	if !paired && len(others) < 2 {

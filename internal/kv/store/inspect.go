@@ -116,6 +116,8 @@ type Stats struct {
 	ConsistencyChecks                                              uint64
 	// Disagreements counts the consistency checks and the merges that showed replicas to differ.
 	Disagreements uint64
+	// DroppedEarly counts the dead voters that its leaders set out to drop before they had successors (R45).
+	DroppedEarly uint64
 	// Failovers counts the leaders that its followers gave up on, and Diverged its
 	// replicas that were found to hold wrong data.
 	Failovers, Diverged uint64
@@ -162,6 +164,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		Splits: c.Splits.Load(), Merges: c.Merges.Load(), MergeAborts: c.MergeAborts.Load(),
 		StuckFollowers: c.StuckFollowers.Load(), Elections: c.Elections.Load(), Writes: c.Writes.Load(),
+		DroppedEarly:      c.DroppedEarly.Load(),
 		ConsistencyChecks: c.ConsistencyChecks.Load(), Disagreements: c.Disagreements.Load(), Failovers: c.Failovers.Load(), Diverged: c.Diverged.Load(),
 		SnapshotsSent: s.control.sender.Sent.Load(), SnapshotsApplied: s.installed.Load(), SnapshotsRefused: s.control.receiver.Refused.Load(),
 		ReplicasSubsumed: s.subsumed.Load(), ReplicasCollected: s.collected.Load(),

@@ -59,6 +59,7 @@ type Env struct {
 // Counters count events since the store started.
 type Counters struct {
 	Splits, Merges, MergeAborts, StuckFollowers, Elections atomic.Uint64
+	DroppedEarly                                           atomic.Uint64
 	Failovers, ConsistencyChecks, Disagreements, Diverged  atomic.Uint64
 	Reads, FollowerReads, Writes, Refused, Fetches         atomic.Uint64
 	Transactions, Conflicts, Recoveries                    atomic.Uint64

@@ -75,7 +75,7 @@ func wellFormedRange(d *seampb.Descriptor) bool {
 	}
 	for _, m := range d.Members {
 		if m.Replica == 0 || m.Replica >= d.NextReplica || d.Replica(m.Replica) != m || d.OnStore(m.Store) != m ||
-			m.Joining && (m.Learner || m.Leaving) {
+			m.Joining && (m.Learner || m.Leaving) || m.Reserve && (!m.Learner || m.Leaving) {
 			return false
 		}
 	}

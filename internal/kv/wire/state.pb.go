@@ -82,6 +82,8 @@ const (
 	MemberChange_ENTER_JOINT    MemberChange_Kind = 1
 	MemberChange_REMOVE_LEARNER MemberChange_Kind = 2
 	MemberChange_LEAVE_JOINT    MemberChange_Kind = 3
+	// Keeps a learner that has left the voters, where REMOVE_LEARNER would drop it. It needs version.Four.
+	MemberChange_RESERVE MemberChange_Kind = 4
 )
 
 // Enum value maps for MemberChange_Kind.
@@ -91,12 +93,14 @@ var (
 		1: "ENTER_JOINT",
 		2: "REMOVE_LEARNER",
 		3: "LEAVE_JOINT",
+		4: "RESERVE",
 	}
 	MemberChange_Kind_value = map[string]int32{
 		"ADD_LEARNER":    0,
 		"ENTER_JOINT":    1,
 		"REMOVE_LEARNER": 2,
 		"LEAVE_JOINT":    3,
+		"RESERVE":        4,
 	}
 )
 
@@ -2415,19 +2419,20 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x06Commit\x12,\n" +
 	"\x06freeze\x18\x01 \x01(\v2\x14.seam.wire.v1.FreezeR\x06freeze\x12)\n" +
 	"\x05right\x18\x02 \x01(\v2\x13.seam.v1.DescriptorR\x05right\x12\x16\n" +
-	"\x06closed\x18\x03 \x01(\x10R\x06closed\"\x90\x02\n" +
+	"\x06closed\x18\x03 \x01(\x10R\x06closed\"\x9d\x02\n" +
 	"\fMemberChange\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.seam.wire.v1.MemberChange.KindR\x04kind\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1a\n" +
 	"\boutgoing\x18\x05 \x01(\x04R\boutgoing\x12\x18\n" +
 	"\aheading\x18\x04 \x03(\x04R\aheading\x12\x18\n" +
 	"\aunheard\x18\x06 \x01(\bR\aunheard\x12\x16\n" +
-	"\x06second\x18\a \x01(\x04R\x06second\"M\n" +
+	"\x06second\x18\a \x01(\x04R\x06second\"Z\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vADD_LEARNER\x10\x00\x12\x0f\n" +
 	"\vENTER_JOINT\x10\x01\x12\x12\n" +
 	"\x0eREMOVE_LEARNER\x10\x02\x12\x0f\n" +
-	"\vLEAVE_JOINT\x10\x03\"\xfa\x01\n" +
+	"\vLEAVE_JOINT\x10\x03\x12\v\n" +
+	"\aRESERVE\x10\x04\"\xfa\x01\n" +
 	"\n" +
 	"Thresholds\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x10R\ahistory\x12\x1a\n" +

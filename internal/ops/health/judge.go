@@ -171,7 +171,12 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	var faults []string
 	var working []*seampb.Member
 	behind := leader.others(seampb.Trouble_BEHIND, d.Id)
+	reserves := 0
 	for _, m := range d.Members {
+		if m.Reserve {
+			reserves++
+			faults = append(faults, cmp.Or(j.absence(m.Store, d.Id), j.node(m.Store).Name()+" has returned, and is catching up"))
+		}
 		if m.Learner {
 			continue
 		}
@@ -191,7 +196,7 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	fewest := min(count(working, (*seampb.Member).VotedBefore), count(working, (*seampb.Member).VotesAfter))
 	// A small cluster does without three replicas, but five were asked for.
 	wanted := max(d.Wanted(), j.asked(d.Span()))
-	short := fewest < wanted && (wanted > placement.Replication || fewest < max(j.usable, len(voters)))
+	short := fewest < wanted && (wanted > placement.Replication || fewest < max(j.usable, len(voters)+reserves))
 	if wanted > placement.Replication && j.usable < wanted {
 		faults = append(faults, fmt.Sprintf("%d replicas need as many nodes, and the cluster has %d", wanted, j.usable))
 	}

@@ -156,6 +156,8 @@ type Cluster struct {
 	unproven bool
 	// forgot is set once some disk has been wiped or restored.
 	forgot bool
+	// copiedAfterDrop is set in a copy of a cluster that had dropped a voter early.
+	copiedAfterDrop bool
 
 	// stores holds every store that there has been, oldest first.
 	stores []*identity

@@ -57,7 +57,7 @@ func (c *Counts) addStore(s store.Stats) {
 		"snapshots applied": int(s.SnapshotsApplied), "snapshots refused": int(s.SnapshotsRefused),
 		subsumed: int(s.ReplicasSubsumed), "replicas collected": int(s.ReplicasCollected),
 		recovered: int(s.Recoveries), "conflicts with locks": int(s.Conflicts),
-		"elections": int(s.Elections), "follower reads": int(s.FollowerReads), "fetches": int(s.Fetches),
+		"elections": int(s.Elections), "follower reads": int(s.FollowerReads), "fetches": int(s.Fetches), droppedEarly: int(s.DroppedEarly),
 	})
 }
 

@@ -123,7 +123,7 @@ func field(f protoreflect.FieldDescriptor, v protoreflect.Value) string {
 	return fmt.Sprintf(" %s=%v", f.Name(), v)
 }
 
-// Describe gives a descriptor as "r2 [g,m) g4 A,B,C,D?", where D is a learner. A member
+// Describe gives a descriptor as "r2 [g,m) g4 A,B,C,D?", where D is a learner, and would have "??" as a reserve. A member
 // that is joining the voters has a "+", and one that is leaving them a "-".
 // The stores are IDs until the text has been through Cluster.Named.
 func Describe(d *seampb.Descriptor) string {
@@ -131,6 +131,9 @@ func Describe(d *seampb.Descriptor) string {
 	for _, m := range d.GetMembers() {
 		member := fmt.Sprint(m.Store)
 		if m.Learner {
+			member += "?"
+		}
+		if m.Reserve {
 			member += "?"
 		}
 		if m.Joining {

@@ -172,7 +172,7 @@ func (p *process) hearGossip(joining bool) {
 	}
 	v.hearOfSetAside(c.stores)
 	if c.now >= v.renewAt {
-		if v.renew(c.now); p.member != nil {
+		if v.renew(c.now, c.config.Settings.NodeDeadAfter); p.member != nil {
 			v.cluster = p.judge(v.cluster)
 		}
 	}
@@ -188,13 +188,17 @@ func (v *view) hearOf(stores []*identity, now time.Duration) {
 	}
 }
 
-func (v *view) renew(now time.Duration) {
+func (v *view) renew(now, deadAfter time.Duration) {
 	stores := make([]placement.Store, 0, len(v.rumors))
 	for _, r := range v.rumors {
 		if r.facts != nil {
 			stores = append(stores, *r.facts)
-			stores[len(stores)-1].Status, stores[len(stores)-1].Unusable = r.status, r.unusable
+			s := &stores[len(stores)-1]
+			if s.Status, s.Unusable = r.status, r.unusable; r.status != placement.Live {
+				s.SilentFor = now - r.heard
+			}
 		}
 	}
+	placement.SpareZones(stores, deadAfter)
 	v.cluster, v.renewAt = placement.NewCluster(stores), now+time.Duration(len(stores)/fewNodes*fewNodes)*viewPause
 }
