@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/net/rpc"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/ops/restore"
@@ -140,6 +141,7 @@ func (n *Node) serveClients() error {
 	})
 	salvage.RegisterSalvageServer(n.server.ForAdmins(), salvageService{n: n})
 	restore.RegisterRestoreServer(n.server.ForAdmins(), &restoreService{n: n})
+	farewell.RegisterTokensServer(n.server.ForNodes(), tokens{n: n})
 	n.serveBackups()
 	n.listenForTime()
 	n.wg.Go(func() {

@@ -93,7 +93,9 @@ func (n *Node) require(which string, allowed func(*certs.Grant) bool, next http.
 }
 
 func (n *Node) readyz(w http.ResponseWriter, _ *http.Request) {
-	if err := n.server.Ready(); err != nil {
+	if n.claiming.Load() {
+		http.Error(w, errAwaitsKeepers.Error(), http.StatusServiceUnavailable)
+	} else if err := n.server.Ready(); err != nil {
 		http.Error(w, status.Convert(err).Message(), http.StatusServiceUnavailable)
 	} else {
 		fmt.Fprintln(w, "ok")

@@ -22,6 +22,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/serve/server"
 	"github.com/seamkv/seam/internal/storage/synccounter"
@@ -40,10 +41,13 @@ type instance struct {
 	id          uint64
 	store       *store.Running
 	syncCounter *synccounter.File
-	logLock     io.Closer // nil unless the log is elsewhere
-	space       spaceVerdict
-	troubles    troubles
-	census      census
+	keeper      *farewell.Keeper
+	// beforeRelease, if set, runs once the store has closed cleanly, while its folder and its counter are still held.
+	beforeRelease atomic.Pointer[func()]
+	logLock       io.Closer // nil unless the log is elsewhere
+	space         spaceVerdict
+	troubles      troubles
+	census        census
 	// lag is why the node is not ready, once its ranges have been asked (ready.go).
 	lag atomic.Pointer[error]
 	// sparedAt is when the ranges last confirmed that they can do without the store, which is damaged (spare.go).
@@ -99,14 +103,15 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, SystemPolled: true, Workers: cfg.Workers, Seed: rand.Uint64(), Epoch: sleep.LastPoint(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Logger: cfg.Logger,
 		Halted: n.halted, LostSector: n.lostSector, BadPage: n.badPage, Spared: in.spared,
-		Unproven: n.takingOver || saved.Copied(n.company()), Recoverer: n.transactions.Recoverer(),
+		Unproven: n.takingOver || saved.Copied(n.company()), Farewell: n.claimant.claim.Proof(), Recoverer: n.transactions.Recoverer(),
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
 		Versions: storeenv.Versions{Newest: cfg.versions().Newest, Cluster: in.version},
 	})
 	if err != nil {
 		return nil, err
 	}
-	in.id = in.store.ID()
+	in.id, in.keeper = in.store.ID(), farewell.NewKeeper(in.store.Store)
+	n.claimant.opened(in.store.Incarnation())
 	if saved.Identity() == nil && in.store.Restarted() && len(in.store.Replicas()) == 0 {
 		n.undeclared.add(&membership.Record{Store: in.id}) // a founder may have let it in as the power failed
 		return nil, errUnused
@@ -171,6 +176,9 @@ func (in *instance) shutDown() (err error) {
 	if in.store != nil {
 		err = in.store.Stop()
 		in.saveParity()
+	}
+	if last := in.beforeRelease.Load(); last != nil && err == nil && in.store.Sound() {
+		(*last)()
 	}
 	if in.syncCounter != nil {
 		err = errors.Join(err, in.syncCounter.Close())

@@ -23,6 +23,7 @@ import (
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/preauth"
 	"github.com/seamkv/seam/internal/net/socket"
@@ -76,6 +77,10 @@ type Node struct {
 
 	// readings outlast a store, which is asked about again once it has stopped.
 	readings admin.Readings
+
+	claimant *claimant
+	// claiming is set while the store waits for its keepers.
+	claiming atomic.Bool
 
 	// These belong to supervise. They last as long as the process, so a restart tries those replicas again.
 	halted     []*store.ReplicaError
@@ -160,8 +165,14 @@ func (n *Node) listen() (err error) {
 	return nil
 }
 
-// openUnlessFull leaves the store of a full or failing disk for supervise to open, and a broken one for it to replace.
+// openUnlessFull leaves the store of a full or failing disk for supervise to open, as it does one whose keepers are silent, and a broken one for it to replace.
 func (n *Node) openUnlessFull() error {
+	if n.claimant = newClaimant(n); !n.claimant.ask() {
+		n.claiming.Store(true)
+		n.cfg.Logger.Warn(errAwaitsKeepers.Error()+". Start them. If they are lost, delete the file and restart this node",
+			"peers", addrsOf(n.claimant.claim.Unanswered()), "until", n.claimant.until, "file", n.path(farewell.File))
+		return nil
+	}
 	err := n.openFirst()
 	if errors.Is(err, errHeld) {
 		n.cfg.Logger.Error("the store cannot open", "err", err)
@@ -221,19 +232,23 @@ func (n *Node) Failed() <-chan error { return n.failed }
 // Stop transfers its leaderships, finishes the requests in flight, and closes the node.
 // It takes a few seconds at most, and less if ctx ends.
 func (n *Node) Stop(ctx context.Context) error {
+	if inst := n.instance.Load(); inst != nil {
+		inst.keeper.Stopping()
+	}
 	n.flushAudit(ctx)
 	n.cfg.Logger.Info("handing off leaders before stopping")
 	if left := n.server.ShedLeaders(ctx); left > 0 {
 		n.cfg.Logger.Warn("stopping with leaders that found no successor", "leaders", left)
 	}
 	n.stopListening(ctx)
-	ctx, cancel := context.WithTimeout(ctx, finishTime)
+	finishing, cancel := context.WithTimeout(ctx, finishTime)
 	defer cancel()
 	if n.http != nil {
-		_ = n.http.Shutdown(ctx) // Close ends what is left
+		_ = n.http.Shutdown(finishing) // Close ends what is left
 	}
-	n.server.Stop(ctx)
+	n.server.Stop(finishing)
 	if inst := n.instance.Load(); inst != nil && inst.ctx.Err() == nil {
+		inst.prepareFarewell(ctx)
 		inst.members().Leave()
 	}
 	return n.Close()

@@ -186,8 +186,9 @@ func (n *Node) supervise() {
 	}
 }
 
-// awaitFirst opens the store that the disk refused at the start.
+// awaitFirst opens the store that the disk refused at the start, or whose keepers were silent.
 func (n *Node) awaitFirst() error {
+	n.claimant.await()
 	var err error
 	for pause := firstReopenPause; n.instance.Load() == nil && n.rest(pause); pause = nextPause(pause, err) {
 		if err = n.openFirst(); err == nil {

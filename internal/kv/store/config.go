@@ -46,6 +46,8 @@ type Config struct {
 	LostSector *ReadError
 	// Unproven has the store draw a new incarnation, whatever its sync counter says.
 	Unproven bool
+	// Farewell, if set, is where the store last stopped, and no other start can say so. It stands in for the sync counter (R46).
+	Farewell *wire.Reach
 	// BadPage, if set, is the bad page of a table that stopped an earlier run.
 	BadPage error
 	// Spared, if set, reports whether the ranges have just confirmed that they can do without the store.

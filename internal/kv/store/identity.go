@@ -33,8 +33,8 @@ func readIdentity(engine *mvcc.Engine) (*wire.Identity, error) {
 
 // establishIdentity names a new store, and decides whether an old one goes on in
 // the same incarnation. It also syncs the engine, so all that is loaded is durable.
-func (s *opening) establishIdentity(identity *wire.Identity, syncCounterOf func(uint64) (SyncCounter, error), unproven bool, random *rand.Rand) (err error) {
-	isNew := identity.Store == 0
+func (s *opening) establishIdentity(identity *wire.Identity, cfg Config, random *rand.Rand) (err error) {
+	isNew, unproven, syncCounterOf := identity.Store == 0, cfg.Unproven, cfg.SyncCounter
 	if isNew {
 		if len(s.env.Log.Ranges()) > 0 {
 			return fmt.Errorf("%w: it has a log but no state", ErrCorrupt)
@@ -53,6 +53,9 @@ func (s *opening) establishIdentity(identity *wire.Identity, syncCounterOf func(
 		s.env.Marks, _ = s.syncCounter.(storeenv.Marks)
 	}
 	held := s.env.Log.Sequence()
+	if f := cfg.Farewell; f != nil && f.Incarnation == identity.Incarnation && f.Syncs >= sequence { // unless a later run has counted further
+		incarnation, sequence = f.Incarnation, f.Syncs
+	}
 	resumes := !unproven && incarnation == identity.Incarnation && held >= sequence
 	if s.mendedEnd != nil && incarnation != 0 && held <= sequence { // the sync counter shows that no power was lost, and that the last sync ended
 		s.noteDamage(s.mendedEnd)

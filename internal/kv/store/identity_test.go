@@ -141,3 +141,28 @@ func TestSurveyIsAnsweredOnlyFromWhatIsFullyApplied(t *testing.T) {
 		t.Error("it answered with a committed entry unapplied")
 	}
 }
+
+func TestFarewellProvesOnlyItsOwnStop(t *testing.T) {
+	for name, c := range map[string]struct {
+		incarnation, syncs uint64
+		resumes            bool
+	}{"its own": {0, 0, true}, "another incarnation's": {2, 0, false}, "a later one": {0, 1, false}} {
+		cluster := bootstrapStepped(t)
+		cluster.replicate()
+		old := cluster.stores[0]
+		cluster.close()
+		cfg := cluster.gossip.config(7, network(func(*wire.Batch) {}))
+		cfg.Runtime, cfg.FS, cfg.SyncCounter = &steppedStore{c: cluster}, old.fs, nil
+		cfg.Farewell = &wire.Reach{Incarnation: old.Incarnation() + c.incarnation, Syncs: old.Syncs() + c.syncs}
+		s, err := Open(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if resumes := s.Incarnation() == old.Incarnation(); resumes != c.resumes {
+			t.Errorf("with the farewell of %s stop, it keeps its incarnation: %v", name, resumes)
+		}
+		if err := s.Close(); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -159,7 +159,7 @@ func (s *opening) openFiles(cfg Config, random *rand.Rand) (err error) {
 	if err := s.raiseFormat(identity, cfg.Affiliation.Lineage); err != nil {
 		return err
 	}
-	if err := s.establishIdentity(identity, cfg.SyncCounter, cfg.Unproven, random); err != nil {
+	if err := s.establishIdentity(identity, cfg, random); err != nil {
 		return err
 	}
 	s.staging, err = staging.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, stagingFolder), s.env.Engine, cfg.Settings.SnapshotBudget)

@@ -34,6 +34,9 @@ func Start(cfg Config) (*Running, error) {
 // Failed delivers the error that stopped the store. Stop must still be called.
 func (r *Running) Failed() <-chan error { return r.runtime.failed }
 
+// Sound reports whether the store has never failed.
+func (r *Running) Sound() bool { return r.failure.Load() == nil }
+
 // wedgedGrace is how long work has to finish once the engine is wedged.
 const wedgedGrace = 2 * time.Second
 

@@ -65,6 +65,10 @@ type Config struct {
 	//
 	// See journal/decisions/five-replicas.md.
 	Policies bool
+	// Farewells has the storms stop nodes cleanly too.
+	//
+	// See journal/decisions/farewells.md.
+	Farewells bool
 	// Audit compares what the stores say with what is durable on their disks. It is for disks that nothing damages.
 	//
 	// It slows a run, so one seed in three has it. It catches the bug of journal/bugs/f01-votes-for-an-unsynced-log.md.
@@ -156,8 +160,10 @@ type Cluster struct {
 	unproven bool
 	// forgot is set once some disk has been wiped or restored.
 	forgot bool
-	// copiedAfterDrop is set in a copy of a cluster that had dropped a voter early.
-	copiedAfterDrop bool
+	// These are set in a copy of a cluster that had dropped a voter early, or left a farewell.
+	copiedAfterDrop, copiedAfterFarewell bool
+	// reached has the most syncs that were made in each incarnation.
+	reached map[uint64]uint64
 
 	// stores holds every store that there has been, oldest first.
 	stores []*identity
@@ -185,6 +191,7 @@ func newCluster(config Config) *Cluster {
 		config:  config,
 		rnd:     rand.New(rand.NewPCG(config.Seed, 0)),
 		byID:    make(map[uint64]*identity),
+		reached: map[uint64]uint64{},
 		history: oracle.New(config.Keys),
 		clients: newClients(),
 		txns:    transactions{named: map[string]*oracle.Txn{}},

@@ -123,6 +123,9 @@ func (c *Cluster) whole() error {
 	if c.clients.active > 0 {
 		return fmt.Errorf("%d calls are not done", c.clients.active)
 	}
+	if slices.ContainsFunc(c.Nodes, (*Node).Claiming) {
+		return errors.New("a node waits for its keepers")
+	}
 	ranges := c.Ranges()
 	var end []byte
 	members := 0

@@ -15,7 +15,7 @@ const FirstOldestSeed = 100_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread, farewells bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -48,6 +48,8 @@ func mixOf(seed uint64) mix {
 		return mix{transactions: true, queues: true, cold: seed%5 == 4}
 	case seed/1e9 == FirstSpreadSeed/1e9:
 		return spreadMixes[seed%uint64(len(spreadMixes))]
+	case seed/1e9 == FirstFarewellSeed/1e9:
+		return farewellMixes[seed%uint64(len(farewellMixes))]
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
@@ -74,6 +76,9 @@ func (m mix) configure(config Config) Config {
 	}
 	if config.Queues = m.queues; m.queues {
 		config.Pace.Link.Usual *= time.Duration(1 + config.Seed%3*2)
+	}
+	if config.Farewells = m.farewells; m.farewells && config.Seed%4 != 0 { // most have enough nodes for three keepers
+		config.Nodes = max(config.Nodes, 4)
 	}
 	if m.policies {
 		config = withPolicies(config)

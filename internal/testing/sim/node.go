@@ -61,6 +61,7 @@ type Node struct {
 	// onCrash is told when a trap or a disk error has ended the process.
 	onCrash func()
 	trap    *trap
+	claim   *claim
 }
 
 // syncCounter is the shared memory of R19.

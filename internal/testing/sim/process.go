@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
 	"github.com/seamkv/seam/internal/txn/recovery"
 )
@@ -61,6 +62,7 @@ type process struct {
 	// asked are the calls that were made of it alone, and so end with it.
 	asked []*Call
 
+	keeper      *farewell.Keeper
 	coordinator *Coordinator
 	directory   *directory.Table
 	view        view
@@ -78,6 +80,10 @@ func (n *Node) start(halted []*store.ReplicaError) {
 	}
 	c := n.c
 	defer c.catch()
+	proof, mayOpen := n.claimFarewell()
+	if !mayOpen {
+		return
+	}
 	p := &process{
 		c: c, node: n, disk: n.disk, born: c.now, directory: directory.New(),
 		due: make(map[int]time.Duration), tasks: make(map[uint64]func()), view: newView(), halted: halted,
@@ -97,7 +103,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
 		Recoverer: recovery.New(recovering{p.coordinator}), Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies,
-		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil },
+		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil }, Farewell: proof,
 	}
 	p.versions = storeenv.Versions{Newest: cmp.Or(n.build, c.config.Build, version.Newest), Cluster: p.clusterVersion}
 	config.Versions = p.versions
@@ -123,7 +129,8 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		c.Failf("%s cannot open its store: %w", n.Name, err)
 		return
 	}
-	n.process = p
+	n.process, p.keeper = p, farewell.NewKeeper(p.store)
+	p.resumed(proof)
 	p.store.SetSpace(n.space)
 	p.disk.Untimed(engineDir, p.store.Engine().Syncs)
 	p.run(func() {
@@ -314,6 +321,7 @@ func (w syncCounterOf) Load() (incarnation, seq uint64) {
 func (w syncCounterOf) Store(incarnation, seq uint64) {
 	if w.p.alive() {
 		w.p.node.syncCounter = syncCounter{w.store, incarnation, seq, w.Peak()}
+		w.p.c.reached[incarnation] = max(w.p.c.reached[incarnation], seq)
 	}
 }
 

@@ -50,6 +50,9 @@ func (c *Cluster) salvage() *salvaged {
 	defer c.catch()
 	c.end() // first, so that no replica catches up as the faults end
 	c.endFaults()
+	for c.err == nil && slices.ContainsFunc(c.Nodes, (*Node).Claiming) {
+		c.RunFor(claimEvery)
+	}
 	for c.err == nil && slices.ContainsFunc(c.running(), func(n *Node) bool { return !n.Store().Ended() }) {
 		c.end()
 	}

@@ -55,6 +55,9 @@ func newStorm(c *Cluster, backups map[*identity]*disk.Disk) *storm {
 	if c.config.Mistakes {
 		s.addMistakes()
 	}
+	if c.config.Farewells {
+		s.addFarewells()
+	}
 	if c.config.WrongClock {
 		c.mistuneClock()
 		s.faults = append(s.faults, slices.Repeat([]fault{{"wrong clock at start", 1, (*storm).restartWrong}}, 1+len(s.faults)/5)...)

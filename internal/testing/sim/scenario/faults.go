@@ -33,6 +33,21 @@ func (s *Script) nodeCommand(verb string, a *args) bool {
 		for _, n := range nodes {
 			n.Crash(kind)
 		}
+	case "stop":
+		for _, n := range a.nodes() {
+			n.Stop()
+		}
+	case "reboot":
+		a.stoppedNode().Reboot()
+	case "incarnation":
+		switch n := a.node(); {
+		case n.Claiming():
+			s.printf("%s waits for its keepers", n.Name)
+		case n.Store() == nil:
+			s.printf("%s is down", n.Name)
+		default:
+			s.printf("%s is in incarnation %d", n.Name, len(n.Store().Past())+1)
+		}
 	case "crash-at":
 		a.node().CrashAt(a.number(), a.crash(), true)
 	case "start":

@@ -66,6 +66,8 @@
 //	backup NODE            restore NODE           wipe NODE        retire NODE
 //	leave NODE             stay NODE              drain NODE       skew NODE DURATION
 //	corrupt NODE KEY       space NODE ample|full|exhausted|spent
+//	stop NODE              stops it cleanly       reboot NODE      once it is down
+//	incarnation NODE       counts those of its disk
 //
 // An operator's commands, which print what they do or why they refuse. VIA is a running node.
 //

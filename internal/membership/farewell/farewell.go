@@ -1,0 +1,194 @@
+// Package farewell lets a store that stopped cleanly keep its incarnation through a reboot (R46).
+//
+// A reboot loses the sync counter, and the disk alone cannot show that it is no old copy (R19). So a store that stops
+// leaves a token with each of a few peers, its keepers. An image of the disk has the tokens too, but a keeper grants its
+// token to one start only. The start that gets most of them is thus the only successor of the stop, and
+// to its ranges it is a process that was paused. Any other draws a new incarnation.
+//
+// To stop:
+//
+//  1. Close the store, which never speaks again.
+//  2. Ask the Candidates to Draw tokens, and Choose among those that do. With none, the sync counter stays.
+//  3. Leave: blank the sync counter, and then write the farewell. One stop may leave only one proof.
+//
+// To start, before the store opens:
+//
+//  1. Load the farewell, and ask its keepers to Take their tokens, until the Claim is settled or has waited long enough.
+//  2. Erase it, and open the store with the claim's Proof.
+//
+// A keeper needs no consensus. One that may have forgotten a grant is in a new incarnation, and then refuses.
+//
+// The package has no clock or network. The model is in testing/model/farewell, and the reasons in journal/decisions/farewells.md.
+package farewell
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/base/diskfile"
+	"github.com/seamkv/seam/internal/cluster/placement"
+	"github.com/seamkv/seam/internal/kv/wire"
+)
+
+// Keepers is how many a store leaves tokens with, so that any one of them may be lost.
+const Keepers = 3
+
+// File is the farewell's name in the data folder. It holds a CRC-32 of the message, and the message.
+const File = "FAREWELL"
+
+// Candidates returns the stores that could keep tokens for one, the best first. Those are on other machines, and
+// take turns by zone, so that no one failure takes two keepers.
+func Candidates(c *placement.Cluster, store uint64) (ids []uint64) {
+	type candidate struct {
+		id   uint64
+		rank [5]int
+	}
+	var (
+		all               []candidate
+		self, _           = c.Store(store)
+		inZone, onMachine = map[string]int{}, map[string]int{self.Machine: 1}
+		stores            = c.IDs()
+		own, _            = slices.BinarySearch(stores, store)
+	)
+	for _, id := range slices.Concat(stores[own:], stores[:own]) { // each store begins with others
+		s, _ := c.Store(id)
+		if id == store || s.Status > placement.Silent || s.Leaving { // a silent one may just have returned
+			continue
+		}
+		all = append(all, candidate{id, [...]int{int(s.Status), oneIf(s.Draining || s.Full), onMachine[s.Machine], inZone[s.Zone], oneIf(s.Zone == self.Zone)}})
+		onMachine[s.Machine]++
+		inZone[s.Zone]++
+	}
+	slices.SortStableFunc(all, func(a, b candidate) int { return slices.Compare(a.rank[:], b.rank[:]) })
+	for _, s := range all {
+		ids = append(ids, s.id)
+	}
+	return ids
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// Choose returns the tokens to list in a farewell, of those that were drawn. fellows are the voters of the store's ranges.
+//
+// A farewell costs the sync counter, with which a restart of the process needs nobody. That is worth it if any one keeper may
+// fail. A sole keeper is worth it only while a fellow is lost, so that a reboot would stop ranges. But a peer that has
+// stopped cleanly may be the first of a whole cluster, whose last stores must keep their counters for the others to return.
+func Choose(drawn []*Token, c *placement.Cluster, store uint64, fellows []uint64) []*Token {
+	if len(drawn) >= Keepers {
+		return drawn[:Keepers]
+	}
+	lost := false
+	for _, id := range c.IDs() {
+		s, _ := c.Store(id)
+		if id == store || s.Status == placement.Gone || slices.ContainsFunc(drawn, func(t *Token) bool { return t.Keeper == id }) {
+			continue
+		}
+		if s.Draining && s.Status != placement.Dead {
+			return nil
+		}
+		lost = lost || slices.Contains(fellows, id)
+	}
+	return drawn[:min(len(drawn), oneIf(lost))]
+}
+
+// Counter is the stopped store's sync counter.
+type Counter interface {
+	Store(incarnation, syncs uint64)
+}
+
+// Leave makes a farewell the only proof of a stop. counter may be nil. It keeps its count, which still shows an older disk to be old.
+func Leave(disk vfs.FS, dir string, f *Farewell, counter Counter) error {
+	if counter != nil {
+		counter.Store(0, f.Syncs)
+	}
+	path, body := disk.PathJoin(dir, File), wire.Encode(f)
+	return diskfile.Replace(disk, path, path+".new", append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
+}
+
+// Load returns nil unless the folder has a farewell that can be read.
+func Load(disk vfs.FS, dir string) *Farewell {
+	file, err := disk.Open(disk.PathJoin(dir, File))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	f := new(Farewell)
+	data, err := io.ReadAll(file)
+	if err != nil || len(data) <= 4 || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]) || f.UnmarshalVT(data[4:]) != nil {
+		return nil
+	}
+	return f
+}
+
+// Erase deletes the folder's farewell. One that stays is void, since its tokens are taken or its incarnation has ended.
+func Erase(disk vfs.FS, dir string) error {
+	if err := disk.Remove(disk.PathJoin(dir, File)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return diskfile.SyncDir(disk, dir)
+}
+
+// A Claim is one start's attempt to take a farewell's tokens.
+type Claim struct {
+	*TakeRequest
+	// granted has the keepers that have answered.
+	granted map[uint64]bool
+}
+
+// NewClaim takes a random name.
+func NewClaim(f *Farewell, name uint64) *Claim {
+	return &Claim{&TakeRequest{Farewell: f, Name: name | 1}, map[uint64]bool{}}
+}
+
+// Unanswered returns the tokens that are yet to be asked for.
+func (c *Claim) Unanswered() []*Token {
+	return slices.DeleteFunc(slices.Clone(c.Farewell.Tokens), func(t *Token) bool { _, answered := c.granted[t.Keeper]; return answered })
+}
+
+// Hear takes the answer from a token's address. If another store is there, that counts as a refusal unless the keeper is heard elsewhere.
+func (c *Claim) Hear(asked *Token, r *TakeResponse) {
+	if r.Keeper != asked.Keeper && !c.granted[asked.Keeper] {
+		c.granted[asked.Keeper] = false
+	}
+	if c.Farewell.tokenOf(r.Keeper) != nil {
+		c.granted[r.Keeper] = c.granted[r.Keeper] || r.GrantedTo == c.Name
+	}
+}
+
+func (f *Farewell) tokenOf(keeper uint64) *Token {
+	if i := slices.IndexFunc(f.GetTokens(), func(t *Token) bool { return t.Keeper == keeper }); i >= 0 {
+		return f.Tokens[i]
+	}
+	return nil
+}
+
+func (c *Claim) grants() (n int) {
+	for _, granted := range c.granted {
+		n += oneIf(granted)
+	}
+	return n
+}
+
+// Settled reports whether further answers could make no difference.
+func (c *Claim) Settled() bool {
+	return c.Proof() != nil || 2*(c.grants()+len(c.Unanswered())) <= len(c.Farewell.Tokens)
+}
+
+// Proof is for store.Config.Farewell. It is nil unless most of the keepers have granted.
+func (c *Claim) Proof() *wire.Reach {
+	if c == nil || 2*c.grants() <= len(c.Farewell.Tokens) {
+		return nil
+	}
+	return &wire.Reach{Store: c.Farewell.Store, Incarnation: c.Farewell.Incarnation, Syncs: c.Farewell.Syncs}
+}

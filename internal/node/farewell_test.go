@@ -1,0 +1,116 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/membership/farewell"
+	"github.com/seamkv/seam/internal/storage/synccounter/countertest"
+)
+
+// shutDown stops the node cleanly, and turns its machine off.
+func (m *machine) shutDown() {
+	m.site.t.Helper()
+	must(m.site.t, m.node.Stop(m.site.t.Context()))
+	m.node, m.memory = nil, countertest.Dir(m.site.t)
+}
+
+func (m *machine) hasFarewell() bool {
+	_, err := os.Stat(filepath.Join(m.dir, farewell.File))
+	return err == nil
+}
+
+// foundWithSpare returns three machines that hold the only range, and a fourth.
+func (s *site) foundWithSpare() []*machine {
+	all := s.found(3)
+	all = append(all, s.add(1, all...)...)
+	s.start(all[3])
+	s.awaitWhole(all...)
+	s.awaitAcquainted(all)
+	return all
+}
+
+func (s *site) awaitAcquainted(all []*machine) {
+	for _, m := range all {
+		for _, other := range all {
+			m.awaitNode("the nodes to know each other", func(n *seampb.NodeStatus) bool {
+				return n.Store == other.node.StoreID() && n.State == seampb.NodeStatus_LIVE
+			})
+		}
+	}
+}
+
+func TestCleanRebootsBesideADeadNodeStopNoRange(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	s.awaitAcquainted(all)
+	s.powerOff(all[0])
+	for _, m := range []*machine{all[1], all[2], all[1]} {
+		m.shutDown()
+		s.start(m)
+		m.awaitReady()
+		s.awaitAcquainted(all[1:])
+		s.expect("old", all[1:]...)
+	}
+}
+
+func TestDeathDuringACleanRebootStopsNoRange(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.foundWithSpare()
+	all[1].shutDown()
+	s.powerOff(all[0])
+	s.start(all[1])
+	s.expect("old", all[1:]...)
+	if all[1].hasFarewell() {
+		t.Error("the farewell is still there")
+	}
+}
+
+// The files stay the same ones, as they do when a disk's snapshot is put back.
+func TestImageOfACleanStopIsAnOldDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.foundWithSpare()
+	all[1].shutDown()
+	path := filepath.Join(all[1].dir, farewell.File)
+	used, err := os.ReadFile(path)
+	must(t, err)
+	s.start(all[1])
+	all[1].awaitReady()
+	s.powerOff(all[0], all[1])
+	must(t, os.WriteFile(path, used, 0o600))
+	s.start(all[1])
+	awaitUnrecorded(t, all[1].node)
+}
+
+func TestStartWaitsForItsKeepers(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.foundWithSpare()
+	all[1].shutDown()
+	s.kill(all[0], all[2], all[3])
+	s.start(all[1])
+	if all[1].node.StoreID() != 0 || s.warned("waits for the peers") == "" {
+		t.Fatal("the store has opened with no keeper running, or the node has not said why it waits")
+	}
+	s.start(all[2], all[3])
+	s.expect("old", all[1:]...)
+}
+
+func TestStartGivesUpOnItsKeepers(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.settings.NodeDeadAfter = 3 * time.Second
+	all := s.foundWithSpare()
+	all[1].shutDown()
+	s.kill(all[0], all[2], all[3])
+	s.start(all[1])
+	all[1].awaitStore()
+	s.start(all[0], all[2])
+	s.expect("old", all[:3]...)
+}
