@@ -195,10 +195,10 @@ func (s *storm) imageOfStop(n *Node) func() {
 		return nil
 	}
 	s.cleanStop(n)
-	image := s.backups[n.identity]
+	store, image := n.identity, s.backups[n.identity]
 	s.after(s.c.between(time.Millisecond, time.Second), func() { s.restart(n) })
 	return func() {
-		if !n.retired && s.lose(n) {
+		if !n.retired && n.identity == store && s.lose(n) {
 			n.Reboot()
 			n.Restore(image)
 			s.restart(n)
