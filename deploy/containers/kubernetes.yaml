@@ -50,7 +50,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 40
+      # The preStop hook waits for up to an hour, and the stop takes 30 s at most.
+      terminationGracePeriodSeconds: 3660
       securityContext:
         runAsUser: 7400
         runAsGroup: 7400
@@ -120,8 +121,13 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 2
           lifecycle:
-            # The node serves on until the Service has stopped sending it clients.
-            preStop: {sleep: {seconds: 5}}
+            # The node serves on until its ranges can do without it, and the Service has stopped sending it clients.
+            preStop:
+              exec:
+                command:
+                  - sh
+                  - -c
+                  - seam node may-stop --wait 1h --certs /etc/seam/certs --endpoints "$POD.seam.$NAMESPACE.svc:7400"; sleep 5
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -73,10 +74,20 @@ func (k *kubelet) startPod(i int) {
 		if v.ValueFrom != nil {
 			v.Value = fields[v.ValueFrom.FieldRef.FieldPath]
 		}
-		args = strings.ReplaceAll(args, "$("+v.Name+")", v.Value)
+		args, pod.env = strings.ReplaceAll(args, "$("+v.Name+")", v.Value), append(pod.env, v.Name+"="+v.Value)
 	}
 	pod.start(prepare(c), strings.Split(args, "\n"))
 	k.pods[i] = pod
+}
+
+// preStop runs a pod's hook with some words replaced, and returns its output.
+func (k *kubelet) preStop(i int, replacements ...string) string {
+	spec := k.set.Spec.Template.Spec
+	command := slices.Clone(spec.Containers[0].Lifecycle.PreStop.Exec.Command)
+	command[len(command)-1] = strings.NewReplacer(replacements...).Replace(command[len(command)-1])
+	out, err := k.pods[i].command(fmt.Sprint(*spec.SecurityContext.RunAsUser, ":", *spec.SecurityContext.RunAsGroup), command...).CombinedOutput()
+	must(k.T, err)
+	return string(out)
 }
 
 func (k *kubelet) awaitReady(pods ...int) {
@@ -112,6 +123,9 @@ func TestStatefulSet(t *testing.T) {
 
 	t.Log("every pod moves to another machine, one at a time")
 	for i, pod := range k.pods {
+		if out := k.preStop(i, "sleep 5", "true"); !strings.Contains(out, "can be stopped") {
+			t.Fatalf("the hook of pod %d says: %s", i, out)
+		}
 		pod.remove(syscall.SIGTERM)
 		k.moveToNewMachine(i)
 		k.startPod(i)
@@ -125,6 +139,9 @@ func TestStatefulSet(t *testing.T) {
 	k.startPod(1)
 	k.awaitReady(0, 1)
 	shell.count(3)
+	if out := k.preStop(0, "sleep 5", "true", "1h", "1s"); !strings.Contains(out, "must keep running") {
+		t.Fatalf("the hook of a pod that is needed says: %s", out)
+	}
 
 	t.Log("the power is cut, and all return at new addresses")
 	k.pods[0].remove(syscall.SIGKILL)

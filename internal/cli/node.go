@@ -15,7 +15,7 @@ import (
 )
 
 func newNode() *cobra.Command {
-	return group("node", "List, drain or remove nodes", []*cobra.Command{newNodeList(), newDrain(), newRemove()})
+	return group("node", "List, drain or remove nodes", []*cobra.Command{newNodeList(), newMayStop(), newDrain(), newRemove()})
 }
 
 func newNodeList() *cobra.Command {
@@ -47,6 +47,35 @@ func (s *session) findNode(ctx context.Context, args []string, find func(*seampb
 		args = []string{fmt.Sprint(status.Store)}
 	}
 	return find(status, args[0])
+}
+
+func newMayStop() *cobra.Command {
+	var wait time.Duration
+	cmd := clientCommand(&cobra.Command{
+		Use:   "may-stop [NODE]",
+		Short: "Say whether a node can be stopped or rebooted now",
+		Long: `Succeed if each of a node's ranges would go on serving without it, and without the
+nodes that are drained. Otherwise say why not. It changes nothing. Run it before each
+step of a rolling restart. NODE is an address, an ID or a machine's name; the default
+is the one endpoint given.`,
+	}, 0, func(ctx context.Context, s *session, args []string) error {
+		finding, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		node, err := s.findNode(finding, args, admin.Find)
+		if err != nil {
+			return err
+		}
+		for began := time.Now(); ; {
+			if err = s.admin.MayStop(ctx, node); err == nil {
+				return s.printApplied(map[string]any{"addr": node.Addr, "can_stop": true}, "%s can be stopped.", node.Addr)
+			}
+			if time.Since(began) >= wait || !sleep.For(ctx, time.Second) {
+				return fmt.Errorf("%s must keep running: %w", node.Addr, err)
+			}
+		}
+	})
+	cmd.Flags().DurationVar(&wait, "wait", 0, "keep asking for this long, as while a dead node's replicas are rebuilt")
+	return cmd
 }
 
 func newDrain() *cobra.Command {

@@ -60,6 +60,9 @@ func (ctl *Controller) nextPlacement() placement.Step {
 			Reachable: true, CaughtUp: true, Diverged: ctl.state().HasDiverged(m.Replica) || ctl.state().Taints(m.Replica),
 			Wait: pace.Waits.Sum(), Shed: pace.Shed,
 		}
+		if store, _ := ctl.env.Cluster().Store(m.Store); pace.Far && desc.LeaderZone != "" && store.Zone == desc.LeaderZone {
+			member.Shed = 0 // the operator has asked for that distance
+		}
 		if m.Store != ctl.env.Store {
 			health := ctl.env.Peers.Health(m.Store)
 			member.Reachable = health > peers.Sick

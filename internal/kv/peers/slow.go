@@ -45,6 +45,8 @@ type Pace struct {
 	// Shed is the part of its ranges, from 0 to 1, that it should not lead. Above 0 it is
 	// avoided, and takes no more leaders.
 	Shed float64
+	// Far is set if it is avoided only for round trips that have never been much shorter, as from another region.
+	Far bool
 }
 
 // verdict is a store's judgment of itself.
@@ -55,8 +57,9 @@ type verdict struct {
 	cause Cause
 	usual time.Duration
 	// history has a bit for each window that was slow, the last one lowest.
-	history          uint64
-	probation, until time.Duration
+	// nearHistory has those that would have been slow even if the store were as near as its peers.
+	history, nearHistory uint64
+	probation, until     time.Duration
 	// needed counts the windows toward toRecall.
 	needed int
 	stalls stalls
@@ -142,6 +145,26 @@ func (t *Table) endWindow(all []*peer, now time.Duration) {
 		v.judge(now, own, usual, margin)
 	}
 	v.judgeStall(now, heard, own, usual)
+	if !slices.ContainsFunc(judges, func(p *peer) bool { return p.slowed(v.factor, margin) }) {
+		own[Network] = 0
+	}
+	_, excess := v.excess(own, usual, margin)
+	v.judgeDistance(excess > 0)
+}
+
+// slowed reports whether a peer's round trip to this store is longer than the distance explains.
+func (p *timing) slowed(factor float64, margin time.Duration) bool {
+	return time.Duration(p.report.GetRoundTrip()) > time.Duration(factor*float64(p.shortest))+margin
+}
+
+// judgeDistance is told whether the last window was slow for any other reason.
+func (v *verdict) judgeDistance(slow bool) {
+	if v.nearHistory <<= 1; slow {
+		v.nearHistory++
+	}
+	recent := bits.OnesCount64(v.nearHistory % (1 << avoidWithin))
+	stayed := bits.OnesCount64(v.nearHistory % (1 << stayWithin))
+	v.Far = v.Shed > 0 && v.cause == Network && !v.stalls.avoided && recent < toAvoid && (v.Far || stayed < toStay)
 }
 
 // usualWaits returns the medians of those that at least two peers have measured. Between two

@@ -82,6 +82,8 @@ type timing struct {
 	// untold is set until it has been sent this store's report of the last window.
 	untold bool
 	report *wire.Pace
+	// shortest is the least round trip that it has reported.
+	shortest time.Duration
 }
 
 // stampTiming adds to the header of a batch that is not bulk.
@@ -95,7 +97,7 @@ func (t *Table) stampTiming(b *wire.Batch, p *timing, now time.Duration) {
 	if p.untold {
 		own := t.verdict.Pace
 		b.Pace, p.untold = &wire.Pace{
-			RoundTrip: int64(p.roundTrip), Network: int64(own.Waits[Network]), Disk: int64(own.Waits[Disk]), Cpu: int64(own.Waits[CPU]), Shed: float32(own.Shed),
+			RoundTrip: int64(p.roundTrip), Network: int64(own.Waits[Network]), Disk: int64(own.Waits[Disk]), Cpu: int64(own.Waits[CPU]), Shed: float32(own.Shed), Far: own.Far,
 		}, false
 	}
 }
@@ -111,6 +113,9 @@ func (p *timing) noteTiming(b *wire.Batch, now time.Duration) {
 	}
 	if b.Pace != nil {
 		p.report = b.Pace
+		if trip := time.Duration(b.Pace.RoundTrip); trip > 0 && (p.shortest == 0 || trip < p.shortest) {
+			p.shortest = trip
+		}
 	}
 }
 
@@ -125,6 +130,6 @@ func (p *timing) pace() Pace {
 	r := p.report
 	return Pace{
 		Waits: Waits{Network: time.Duration(r.GetNetwork()), Disk: time.Duration(r.GetDisk()), CPU: time.Duration(r.GetCpu())},
-		Shed:  float64(r.GetShed()),
+		Shed:  float64(r.GetShed()), Far: r.GetFar(),
 	}
 }

@@ -665,10 +665,12 @@ type Pace struct {
 	// How long the receiver took to answer the sender.
 	RoundTrip int64 `protobuf:"varint,1,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	// The sender's own waits.
-	Network       int64   `protobuf:"varint,2,opt,name=network,proto3" json:"network,omitempty"`
-	Disk          int64   `protobuf:"varint,3,opt,name=disk,proto3" json:"disk,omitempty"`
-	Cpu           int64   `protobuf:"varint,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
-	Shed          float32 `protobuf:"fixed32,5,opt,name=shed,proto3" json:"shed,omitempty"`
+	Network int64   `protobuf:"varint,2,opt,name=network,proto3" json:"network,omitempty"`
+	Disk    int64   `protobuf:"varint,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	Cpu     int64   `protobuf:"varint,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Shed    float32 `protobuf:"fixed32,5,opt,name=shed,proto3" json:"shed,omitempty"`
+	// It is avoided only for its distance.
+	Far           bool `protobuf:"varint,6,opt,name=far,proto3" json:"far,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +738,13 @@ func (x *Pace) GetShed() float32 {
 		return x.Shed
 	}
 	return 0
+}
+
+func (x *Pace) GetFar() bool {
+	if x != nil {
+		return x.Far
+	}
+	return false
 }
 
 // Message is for one range.
@@ -2256,14 +2265,15 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\aappends\x18\x04 \x01(\fR\aappends\x12\x14\n" +
 	"\x05acked\x18\x05 \x03(\x04R\x05acked\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x03(\x04R\tcommitted\x12\x12\n" +
-	"\x04kept\x18\a \x03(\x04R\x04kept\"y\n" +
+	"\x04kept\x18\a \x03(\x04R\x04kept\"\x8b\x01\n" +
 	"\x04Pace\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x01 \x01(\x03R\troundTrip\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\x03R\anetwork\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x03R\x04disk\x12\x10\n" +
 	"\x03cpu\x18\x04 \x01(\x03R\x03cpu\x12\x12\n" +
-	"\x04shed\x18\x05 \x01(\x02R\x04shed\"\xfb\x06\n" +
+	"\x04shed\x18\x05 \x01(\x02R\x04shed\x12\x10\n" +
+	"\x03far\x18\x06 \x01(\bR\x03far\"\xfb\x06\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seam.wire.v1.Message.KindR\x04kind\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x12\n" +

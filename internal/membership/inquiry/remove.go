@@ -1,6 +1,8 @@
 package inquiry
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,11 +24,36 @@ import (
 // ErrOthersDrain marks a refusal that is only because other nodes may be stopped too.
 var ErrOthersDrain = errors.New("has been drained too")
 
-// MayStop returns nil if every range would go on serving without a store.
-func MayStop(store uint64, t *Tiling, c *Canvass) (drained error) {
-	ranges, err := t.Ranges(keys.Span{})
-	if err != nil {
-		return err
+// Concerning returns the spans whose ranges may count on a store: those that it says it holds, and those in which the hints
+// name it. A range gives a vote only to a store that has its data. With no answer from the store, that is every key.
+func Concerning(store uint64, answer *seampb.InspectResponse, hints []*seampb.Route) (spans []keys.Span) {
+	if answer.GetStore() != store {
+		return []keys.Span{{}}
+	}
+	for _, info := range answer.Replicas {
+		if d := info.Route.GetRange(); len(d.GetMembers()) > 0 { // one that is not initialized knows no end
+			spans = append(spans, d.Span())
+		}
+	}
+	for _, route := range hints {
+		if route.Range.OnStore(store) != nil {
+			spans = append(spans, route.Range.Span())
+		}
+	}
+	slices.SortFunc(spans, func(a, b keys.Span) int {
+		return cmp.Or(bytes.Compare(a.Start, b.Start), keys.CompareEnds(a.End, b.End))
+	})
+	return slices.CompactFunc(spans, func(a, b keys.Span) bool { return a.Covers(b) && b.Covers(a) })
+}
+
+// MayStop returns nil if every range of the spans Concerning a store would go on serving without it.
+func MayStop(store uint64, spans []keys.Span, t *Tiling, c *Canvass) (drained error) {
+	var ranges []*seampb.ReplicaInfo
+	for _, span := range spans {
+		more, err := t.Ranges(span)
+		if ranges = append(ranges, more...); err != nil {
+			return err
+		}
 	}
 	for _, r := range ranges {
 		d := r.Route.Range

@@ -124,12 +124,12 @@ func TestDecisions(t *testing.T) {
 		err     error
 		refusal string
 	}{
-		"stop one of three":        {MayStop('A', whole, canvass("ABCD")), ""},
-		"stop the second":          {MayStop('A', confirmed('C', "- 1 ABC"), canvass("AB")), "as C is down or behind"},
-		"stop one with no replica": {MayStop('D', confirmed('C', "- 1 ABC"), canvass("ABD")), ""},
-		"stop two at once":         {MayStop('A', whole, canvass("ABCD").but('B', drains)), "B, which has been drained too"},
-		"stop two that share none": {MayStop('A', whole, canvass("ABCD").but('D', drains)), ""},
-		"stop across a gap":        {MayStop('A', confirmed(0, "m- 2 BCD"), canvass("ABCD")), `holds ["", "m")`},
+		"stop one of three":        {MayStop('A', []keys.Span{{}}, whole, canvass("ABCD")), ""},
+		"stop the second":          {MayStop('A', []keys.Span{{}}, confirmed('C', "- 1 ABC"), canvass("AB")), "as C is down or behind"},
+		"stop one with no replica": {MayStop('D', []keys.Span{{}}, confirmed('C', "- 1 ABC"), canvass("ABD")), ""},
+		"stop two at once":         {MayStop('A', []keys.Span{{}}, whole, canvass("ABCD").but('B', drains)), "B, which has been drained too"},
+		"stop two that share none": {MayStop('A', []keys.Span{{}}, whole, canvass("ABCD").but('D', drains)), ""},
+		"stop across a gap":        {MayStop('A', []keys.Span{{}}, confirmed(0, "m- 2 BCD"), canvass("ABCD")), `holds ["", "m")`},
 
 		"leave with a spare":      {MayLeave('A', whole, canvass("ABCD")), ""},
 		"leave with a dead spare": {MayLeave('A', whole, canvass("ABC")), "only 2 working nodes"},

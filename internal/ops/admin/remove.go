@@ -56,14 +56,32 @@ func (c *Client) MayStop(ctx context.Context, node *seampb.NodeStatus) error {
 		return fmt.Errorf("%s now runs store %d, not %d", node.Addr, other, node.Store)
 	}
 	for began := time.Now(); ; sleep.For(ctx, pollEvery) {
-		tiling, canvass, err := c.inquire(ctx, brief)
-		if err != nil {
-			return err
-		}
-		if err = inquiry.MayStop(node.Store, tiling, canvass); err == nil || errors.Is(err, inquiry.ErrOthersDrain) || time.Since(began) > answerWithin {
+		if err := c.mayStopNow(ctx, node); err == nil || errors.Is(err, inquiry.ErrOthersDrain) || ctx.Err() != nil || time.Since(began) > answerWithin {
 			return err
 		}
 	}
+}
+
+// mayStopNow asks only the node's own ranges, so that one which is lost elsewhere holds up no restart.
+func (c *Client) mayStopNow(ctx context.Context, node *seampb.NodeStatus) error {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	canvass, err := c.canvass(ctx, status, brief)
+	if err != nil {
+		return err
+	}
+	hints, err := c.routes(ctx)
+	if err != nil {
+		return err
+	}
+	spans := inquiry.Concerning(node.Store, c.inspectNode(ctx, node, new(seampb.InspectRequest)), hints.Routes)
+	tiling, err := c.Confirm(ctx, spans...)
+	if err != nil {
+		return err
+	}
+	return inquiry.MayStop(node.Store, spans, tiling, canvass)
 }
 
 // Drain moves leaders off the node at addr, or lets them return.

@@ -23,7 +23,9 @@ type Config struct {
 	// UnevenWorkers gives each start of a store from one to three of its own.
 	UnevenWorkers bool
 	Zones         int
-	Settings      settings.Settings
+	// RoundTrips are added between the first and second zones, the first and third, and the second and third.
+	RoundTrips [3]time.Duration
+	Settings   settings.Settings
 	// Keys are all that requests may write, in order.
 	Keys []string
 	// Still keeps load and counts out of the gossip, and has no store avoided, so that nothing moves by itself.
@@ -240,7 +242,7 @@ func (c *Cluster) addNode(d *disk.Disk) *Node {
 	if i >= 26 {
 		name += fmt.Sprint(i / 26)
 	}
-	n := &Node{Name: name, c: c, zone: fmt.Sprint("zone", i%c.config.Zones), disk: d, links: make(map[*Node]*link)}
+	n := &Node{Name: name, c: c, zone: fmt.Sprint("zone", i%c.config.Zones), region: i % c.config.Zones % 3, disk: d, links: make(map[*Node]*link)}
 	n.addr, n.seeds = c.newAddr(), []string{"addr1", "addr2", "addr3"}
 	c.Nodes = append(c.Nodes, n)
 	return n

@@ -258,13 +258,22 @@ func (c *Cluster) compareReplicas() {
 
 func (c *Cluster) scanReplicas() error {
 	var calls []*Call
+	var again []func() *Call
 	for _, d := range c.Ranges() {
 		for _, m := range d.Members {
 			n := c.byID[m.Store].node
-			calls = append(calls, n.Ask(&seampb.Request{Read: &seampb.Read{
+			request := &seampb.Request{Read: &seampb.Read{
 				Key: d.Start, End: d.End, Shape: seampb.Read_SCAN,
 				Mode: seampb.Read_AT, Timestamp: max(n.Store().Now(), n.Replica(d.Id).GetClosed()), Confirmed: true,
-			}}))
+			}}
+			repeat := request.CloneVT()
+			calls, again = append(calls, n.Ask(request)), append(again, func() *Call { return n.Ask(repeat) })
+		}
+	}
+	if c.config.RoundTrips[0] > 0 { // a follower does not wait for a distant leader to close a timestamp, but asks it to
+		c.RunFor(time.Second)
+		for i, ask := range again {
+			calls[i] = ask()
 		}
 	}
 	for _, call := range calls {

@@ -15,7 +15,7 @@ const FirstOldestSeed = 100_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread, farewells bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread, farewells, regions bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -50,6 +50,8 @@ func mixOf(seed uint64) mix {
 		return spreadMixes[seed%uint64(len(spreadMixes))]
 	case seed/1e9 == FirstFarewellSeed/1e9:
 		return farewellMixes[seed%uint64(len(farewellMixes))]
+	case seed/1e9 == FirstRegionSeed/1e9:
+		return regionMixes[seed%uint64(len(regionMixes))]
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
@@ -82,6 +84,9 @@ func (m mix) configure(config Config) Config {
 	}
 	if m.policies {
 		config = withPolicies(config)
+	}
+	if m.regions {
+		config = withRegions(config)
 	}
 	if m.clock {
 		config = withWrongClock(config)

@@ -248,7 +248,7 @@ func (c *Cluster) carry(p Packet) {
 	sender := p.From.process
 	newest := c.tookNewest != nil && sender != nil && sender.versions.MayWrite(version.Newest)
 	for more := true; more; more = c.chance(c.Pace.Repeat) {
-		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks) + p.To.turn()
+		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks) + p.To.turn() + c.distance(p.From, p.To)
 		if l.slow != (Delay{}) {
 			at += c.draw(l.slow)
 		}

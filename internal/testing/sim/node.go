@@ -28,6 +28,7 @@ type Node struct {
 
 	c           *Cluster
 	zone        string
+	region      int
 	disk        *disk.Disk
 	syncCounter syncCounter
 	marks       []*atomic.Uint64

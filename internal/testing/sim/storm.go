@@ -55,6 +55,9 @@ func newStorm(c *Cluster, backups map[*identity]*disk.Disk) *storm {
 	if c.config.Mistakes {
 		s.addMistakes()
 	}
+	if c.config.RoundTrips[0] > 0 {
+		s.faults = append(s.faults, slices.Repeat([]fault{{"lost region", 1, (*storm).loseRegion}}, 1+len(s.faults)/5)...)
+	}
 	if c.config.Farewells {
 		s.addFarewells()
 	}
