@@ -56,6 +56,7 @@ var Scenarios = []Scenario{
 	{"upgrade", System, oneSize(upgradeScript()), "nodes of the previous release get this one in turn, under a storm's load, and one goes back (needs Go and git)"},
 	{"upgrade-calm", System, oneSize(calmUpgradeScript()), "such an upgrade by SIGTERM fails no request (needs Go and git)"},
 	{"reboot-in-turn", Quick, rebootInTurnScript, "machines are rebooted in turn, each once the last is ready, and no range stops"},
+	{"second-failure", System, oneSize(secondFailureScript()), "a machine reboots cleanly before or after another dies, or loses power during the refill, and no range stops"},
 	{"deposed", Quick, recorded(outage.deposed), "a client reads nothing stale from a deposed leader, whatever has become of its witnesses"},
 	{"one-way", Manual, oneSize(oneWayScript()), "a node that is cut off in one direction loses its leaders"},
 	{"zone", Manual, oneSize(zoneScript()), "a zone is cut off and healed, and no range with a majority is called unavailable"},
