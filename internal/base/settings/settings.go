@@ -7,6 +7,7 @@ import "time"
 // replicas must agree on is read from here while applying the log.
 type Settings struct {
 	Replicas        int64         // replicas
+	FirstReplicas   int64         // replicas.first
 	RangeMaxBytes   int64         // range.max-bytes
 	RangeMinBytes   int64         // range.min-bytes
 	RangeMergeAfter time.Duration // range.merge-after
@@ -39,6 +40,7 @@ type Settings struct {
 func Default() Settings {
 	return Settings{
 		Replicas:        3,
+		FirstReplicas:   5,
 		RangeMaxBytes:   64 << 20,
 		RangeMinBytes:   256 << 10,
 		RangeMergeAfter: time.Minute,

@@ -69,6 +69,7 @@ type Cluster struct {
 	surplus float64
 	// zoned is set if some leaders prefer a zone, so that their numbers may never be even.
 	calm, zoned bool
+	suitsFive   bool
 	roster      uint64
 	// clockFloor is the latest of any store.
 	clockFloor int64
@@ -118,7 +119,7 @@ func NewCluster(facts []Store) *Cluster {
 	weigh(staying)
 	assignShares(staying)
 	assignByteShares(staying)
-	c.track = newTrack(staying)
+	c.track, c.suitsFive = newTrack(staying), suitsFive(staying)
 	c.ring = newRing(c.track)
 	for _, s := range c.open {
 		c.surplus = max(c.surplus, s.excess())

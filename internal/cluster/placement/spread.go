@@ -96,3 +96,17 @@ func (c *Cluster) Shared(voters []uint64, replicas int) string {
 	}
 	return ""
 }
+
+// SuitsFive reports whether five replicas would outlast any two of the staying machines, and every zone that three would.
+func (c *Cluster) SuitsFive() bool { return c.suitsFive }
+
+func suitsFive(staying []*store) bool {
+	zones, places := split(staying, zoneOf), 0
+	for _, zone := range zones {
+		machines := len(split(zone, machineOf))
+		if places += machines; len(zones) >= Replication {
+			places -= max(machines-MostReplicas/2, 0)
+		}
+	}
+	return places >= MostReplicas
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -16,6 +17,9 @@ import (
 func (ctl *Controller) takePolicy() bool {
 	desc := ctl.desc()
 	policy := ctl.env.PolicyFor(desc.Span(), ctl.since)
+	if policy != nil && len(desc.Start) == 0 && ctl.firstWantsFive() {
+		policy.Replicas = placement.MostReplicas
+	}
 	if policy == nil || policy.EqualVT(desc.Policy()) || !ctl.state().MayTakePolicy() || len(ctl.cuts()) > 0 {
 		return false
 	}
@@ -23,6 +27,13 @@ func (ctl *Controller) takePolicy() bool {
 		ctl.logger().Info("taking a new policy", "replicas", max(policy.Replicas, placement.Replication), "leader_zone", policy.LeaderZone)
 	}
 	return true
+}
+
+// firstWantsFive reports whether the first range should outlast any two machines, since the system records are in it.
+// A leader of an earlier version would undo that.
+func (ctl *Controller) firstWantsFive() bool {
+	hasRecords := ctl.env.System.Copy.Load() != nil
+	return hasRecords && ctl.env.Settings().FirstReplicas == placement.MostReplicas && ctl.env.Cluster().SuitsFive() && ctl.env.Versions.MayWrite(version.Four)
 }
 
 // cuts returns the keys inside the range at which a policy or a cursor begins or ends.

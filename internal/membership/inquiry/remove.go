@@ -119,7 +119,9 @@ func MayLeave(store uint64, t *Tiling, c *Canvass) error {
 	}
 	wanted := placement.Replication
 	for _, r := range ranges {
-		wanted = max(wanted, r.Route.Range.Wanted())
+		if d := r.Route.Range; len(d.Start) > 0 || !c.FirstMayShrink {
+			wanted = max(wanted, d.Wanted())
+		}
 	}
 	staying, off := 0, c.writtenOff()
 	for _, n := range c.Nodes {
@@ -145,12 +147,21 @@ func MayEverLeave(node *seampb.NodeStatus, status *seampb.StatusResponse) error 
 			staying++
 		}
 	}
-	usual := int(settings.Default().Over(status.System.GetSettings()).Replicas)
-	most := system.Policies(status.System.GetPolicies()).For(keys.Span{}, usual) // no range wants more than the first
-	if staying >= max(placement.Replication, int(most.Replicas)) {
+	if staying >= mostAsked(status.System) {
 		return nil
 	}
 	return fmt.Errorf("%s is running, and only %d other nodes could hold its replicas: add a node and repeat the command, or call the removal off with --cancel", node.Name(), staying)
+}
+
+// mostAsked returns the most replicas that the operator has asked for, of any range.
+func mostAsked(s *seampb.SystemStatus) int {
+	usual := int(settings.Default().Over(s.GetSettings()).Replicas)
+	return max(placement.Replication, int(system.Policies(s.GetPolicies()).For(keys.Span{}, usual).Replicas)) // no range wants more than the first
+}
+
+// AsksForThree is for Canvass.FirstMayShrink.
+func AsksForThree(s *seampb.SystemStatus) bool {
+	return s != nil && mostAsked(s) == placement.Replication
 }
 
 // AllKnowLeaving returns nil if no store that is known to run would give a vote to one that is

@@ -172,9 +172,11 @@ func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 		return err
 	}
 	// Another operator may have counted on this node meanwhile.
-	if canvass, err = c.canvass(ctx, &seampb.StatusResponse{Nodes: canvass.Nodes}, brief); err != nil {
+	again, err := c.canvass(ctx, &seampb.StatusResponse{Nodes: canvass.Nodes}, brief)
+	if err != nil {
 		return err
 	}
+	canvass.Answers = again.Answers
 	if err := inquiry.MayLeave(node.Store, tiling, canvass); err != nil {
 		return errors.Join(err, c.mark(ctx, node, &seampb.RemoveRequest{Cancel: true}))
 	}

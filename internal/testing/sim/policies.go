@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -136,7 +137,9 @@ func (c *Cluster) checkPolicy(d *seampb.Descriptor) error {
 			}
 		}
 		if len(d.Start) == 0 {
-			replicas = max(usual, most)
+			if replicas = max(usual, most); n.Store().Cluster().SuitsFive() && n.process.versions.MayWrite(version.Four) {
+				replicas = max(replicas, uint32(n.Store().Settings().FirstReplicas))
+			}
 		}
 		if d.Wanted() != int(replicas) || d.LeaderZone != zone {
 			return fmt.Errorf("%s has heard that it should have %d replicas, and be led from %q", n.Name, replicas, zone)
