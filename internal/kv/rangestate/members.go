@@ -33,7 +33,7 @@ func (s State) Allows(c *wire.MemberChange) bool {
 	case wire.MemberChange_REMOVE_LEARNER:
 		return member.GetLearner()
 	case wire.MemberChange_RESERVE:
-		return member.GetLearner() && member.Leaving
+		return member.GetLeaving() && member.Learner
 	case wire.MemberChange_ENTER_JOINT: // it names a new learner, a voter or both, and leaves a voter
 		joins, leaves := member.GetLearner() && !member.Leaving, outgoing != nil && !outgoing.Learner
 		return joins == (c.Store != 0) && leaves == (c.Outgoing != 0) && (joins || leaves && len(desc.Voters()) > 1) && s.allowsSecond(c)

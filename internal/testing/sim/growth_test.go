@@ -55,7 +55,8 @@ func TestRepairIsPaced(t *testing.T) {
 		learners := 0
 		left = 0
 		for _, info := range c.Nodes[0].Store().Replicas() {
-			if desc := info.Route.Range; slices.ContainsFunc(desc.Members, (*seampb.Member).GetLearner) {
+			filled := func(m *seampb.Member) bool { return m.Learner && m.Store != lost.ID() } // the lost store is a reserve meanwhile
+			if slices.ContainsFunc(info.Route.Range.Members, filled) {
 				learners++
 			}
 			if info.Route.Range.OnStore(lost.ID()) != nil {
