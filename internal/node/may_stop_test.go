@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/cli"
 )
 
@@ -36,4 +38,39 @@ func TestNodeMayStopOnlyOnceADeadFellowIsReplaced(t *testing.T) {
 	}
 	s.powerOff(all[1])
 	s.expect("old", all[2], spare)
+}
+
+func TestLostRangeHoldsUpNoBystander(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	if out, ok := all[0].seam("range", "split", "k"); !ok {
+		t.Fatal(out)
+	}
+	all = append(all, s.add(2, all...)...)
+	s.start(all[3:]...)
+	var voters, others []*machine
+	eventually(t, "five replicas of the first range, and three of the second", func() bool {
+		tiling, err := s.operator(all...).Confirm(t.Context(), keys.Span{})
+		if err != nil {
+			return false
+		}
+		votes := func(m *machine) bool {
+			return slices.Contains(tiling.Voters(keys.Span{Start: []byte("k")}), m.node.StoreID())
+		}
+		others = slices.DeleteFunc(slices.Clone(all), votes)
+		voters = slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return !votes(m) })
+		return len(voters) == 3 && len(tiling.Voters(keys.Span{End: []byte("k")})) == 5 && s.ailment(all...) == ""
+	})
+	s.powerOff(voters[:2]...)
+	eventually(t, "a setting to change", func() bool { _, ok := others[0].seam("config", "set", "node.dead-after=2s"); return ok })
+
+	// The first range can spare a node once it has replaced the two.
+	added := s.add(2, others...)
+	s.start(added...)
+	added[0].awaitReady()
+	eventually(t, "a bystander to be drained", func() bool { _, ok := others[0].seam("node", "drain"); return ok })
+	if out, ok := voters[2].seam("node", "may-stop"); ok {
+		t.Errorf("of the lost range's last node, it says: %s", out)
+	}
 }

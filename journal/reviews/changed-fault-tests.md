@@ -1903,3 +1903,17 @@ No earlier seed or scenario is judged differently. Two checks are looser in the 
 | --- | --- | --- |
 | The simulator's order of all operations took a key's versions to take effect in the order of their timestamps. | From seed 71,000,000,000 on, two quiet adds may take effect in either order, if nothing has read or written their key in between. | Seed 71,000,000,106 showed them so, with clocks 2 ms apart. [The decision](../decisions/add-locks.md#what-the-simulator-found) says why no lock can prevent it. The checker of real clusters is as strict as before. |
 | The simulator fails if a range cannot bear out an effect. | Not after the salvage in `TestRepeatsUnderAddLocksAfterASalvageAreAnsweredTruly`. | Under an exclusive lock the grant tells of the doubt, and the range is never asked. That test's own judge still requires a reason for each refusal. |
+## Dropping a dead voter early, and five replicas for the first range
+
+**Awaiting a second reader.** No limit, timing, workload or seed changed. The first two rows excuse [the price of the early drop](../decisions/farewells.md#the-price), which is a real loss of availability.
+
+| test | what changed | why |
+| --- | --- | --- |
+| The simulator's rehearsals and healing (`lostOneOfTwo`) | A range also counts as stranded if a voter has been dropped early, it has two voters, one of those is lost, and the dropped store is not. A salvage must then keep every acknowledged write. | Seeds 101, 265 and 379 lose a survivor just after a drop. No range can go on from that. |
+| Script `last_copy_of_a_right_half`, second case | It sets `node.drop-after=1h`. Its transcript is the same. | It needs the vote of a node that was cut off for 45 times `node.dead-after`. |
+| `TestRepairIsPaced` | It does not count the lost store among the learners. | That store is now a reserve during the repair, and is sent nothing. |
+| The simulator's `checkPolicy` | It expects five replicas of the first range where the stores suit that. | That is the new rule. |
+| `shunned` and `setReplicas` in package chaos | The first range may have five voters, if it wants five. | The same. |
+| Scenario `zone` | It sets `replicas.first=3`. | It counts on one replica of each range in each zone. |
+| The simulator's `scanReplicas` | Only in the new band with distance, it asks each replica again after a second. | A follower waits 30 ms for its leader, and then sends the client there. |
+| `TestStatefulSet` | It also runs the `preStop` hook. | It is new. |

@@ -108,11 +108,16 @@ func (r *run) everyRange(complaint func(placed) error) func(context.Context) err
 	}
 }
 
+// has reports whether a range has so many voters, and wants no more. The first may have five by itself.
+func (rg placed) has(voters int) bool {
+	return len(rg.Replicas) == rg.Wanted && (rg.Wanted == voters || rg.Start == "" && rg.Wanted == 5)
+}
+
 // shunned is the condition that every range has three voters, none on the given nodes.
 func (r *run) shunned(nodes ...*local.Node) func(context.Context) error {
 	return r.everyRange(func(rg placed) error {
 		left := slices.ContainsFunc(nodes, func(n *local.Node) bool { return slices.Contains(rg.Replicas, n.Addr) })
-		return expect(len(rg.Replicas) == 3 && !left, "range %+v has not moved off %v", rg, nodes)
+		return expect(rg.has(3) && !left, "range %+v has not moved off %v", rg, nodes)
 	})
 }
 

@@ -15,7 +15,7 @@ func (r *run) setReplicas(n int) error {
 	began := r.now()
 	r.note("set replicas=%d", n)
 	err := errors.Join(r.insistOn("config", "set", fmt.Sprint("replicas=", n)), await(r.ctx, rearrangeLimit, r.everyRange(func(rg placed) error {
-		return expect(len(rg.Replicas) == n && rg.Wanted == n, "range %+v does not have %d replicas", rg, n)
+		return expect(rg.has(n), "range %+v does not have %d replicas", rg, n)
 	})))
 	r.measure("every range had %d replicas after %v", n, rounded(r.now()-began))
 	return errors.Join(err, r.awaitWhole())

@@ -107,7 +107,7 @@ func oneWayScript() Script {
 // caught in a move, with two of four voters there.
 func zoneScript() Script {
 	const zones = 3
-	return Script{nodes: 12, zones: zones, machines: 12, settings: []string{neverMerge}, play: func(r *run) error {
+	return Script{nodes: 12, zones: zones, machines: 12, settings: []string{neverMerge, "replicas.first=3"}, play: func(r *run) error {
 		var away, rest []*local.Node
 		for _, n := range r.cluster.Nodes() {
 			if n.Index%zones == 0 {

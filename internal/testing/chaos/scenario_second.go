@@ -30,7 +30,7 @@ var secondFailures = []struct {
 		r.kill(a)
 		dropped := r.everyRange(func(rg placed) error { return expect(!slices.Contains(rg.Replicas, a.Addr), "%v votes in range %+v", a, rg) })
 		err = errors.Join(err, await(r.ctx, rearrangeLimit, dropped), sleep(r.ctx, time.Second)) // for the entry that follows the drop
-		early := r.metrics(r.others(a), "seam_voters_dropped_early_total")
+		early := r.metrics(others(r.cluster.Nodes(), a), "seam_voters_dropped_early_total")
 		r.kill(b)
 		return errors.Join(err, expect(slices.Max(early) > 0, "no voter was dropped early"), r.powerOn(b))
 	}},
@@ -44,10 +44,6 @@ func (r *run) stop(n *local.Node) error {
 }
 
 func (r *run) powerOn(n *local.Node) error { return errors.Join(r.reboot(n), r.start(n)) }
-
-func (r *run) others(n *local.Node) []*local.Node {
-	return slices.DeleteFunc(slices.Clone(r.cluster.Nodes()), func(o *local.Node) bool { return o == n })
-}
 
 // addBallast makes some ranges that are large enough to heed snapshot.rate, and do not compress. The checker does not look at them.
 func (r *run) addBallast(ranges int) error {

@@ -1,4 +1,4 @@
-// Package farewell is an executable model of a protocol that is not built yet: a store
+// Package farewell is an executable model of R46: a store
 // that stops cleanly leaves tokens with its peers, and the one start that takes them
 // goes on in the old incarnation. It is all tests, and shares no code with the store.
 //

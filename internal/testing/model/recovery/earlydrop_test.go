@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// The store does not yet drop a voter that is only silent. Here C is dropped without being
+// A range drops a voter that is only dead (R45). Here C is dropped without being
 // gone, stays a learner, and may speak at any time (journal/decisions/farewells.md).
 var (
 	demote           = shrink[:2]
