@@ -11,7 +11,7 @@ import (
 )
 
 // FirstFarewellSeed and the billion seeds after it also stop nodes cleanly, and restore images of those stops (R46).
-const FirstFarewellSeed = 70_000_000_000
+const FirstFarewellSeed = 72_000_000_000
 
 const (
 	farewellsLeft    = "farewells left"

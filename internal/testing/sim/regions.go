@@ -7,7 +7,7 @@ import (
 )
 
 // FirstRegionSeed and the billion seeds after it put the nodes in three regions, and cut whole regions off.
-const FirstRegionSeed = 71_000_000_000
+const FirstRegionSeed = 73_000_000_000
 
 var regionMixes = []mix{
 	{regions: true, policies: true},
