@@ -132,7 +132,7 @@ func (t *Table) endWindow(all []*peer, now time.Duration) {
 		judges, margin = heard, quietMargin
 	}
 	own := Waits{Disk: t.syncs.take(), CPU: t.rounds.take()}
-	for _, p := range judges {
+	for _, p := range t.inOtherZones(judges) {
 		if trip := time.Duration(p.report.RoundTrip); own[Network] == 0 || trip < own[Network] {
 			own[Network] = trip
 		}
@@ -150,6 +150,25 @@ func (t *Table) endWindow(all []*peer, now time.Duration) {
 	}
 	_, excess := v.excess(own, usual, margin)
 	v.judgeDistance(excess > 0)
+}
+
+// inOtherZones returns those of some peers that are, or else all. A neighbor does not make up for a distance, since a majority needs another zone.
+func (t *Table) inOtherZones(all []*peer) []*peer {
+	if t.zoneOf == nil {
+		return all
+	}
+	own := t.zoneOf(t.self)
+	if others := slices.DeleteFunc(slices.Clone(all), func(p *peer) bool { return t.zoneOf(p.id) == own }); len(others) > 0 {
+		return others
+	}
+	return all
+}
+
+// SetZones says how to find a store's zone. That must take no lock.
+func (t *Table) SetZones(zoneOf func(store uint64) string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.zoneOf = zoneOf
 }
 
 // slowed reports whether a peer's round trip to this store is longer than the distance explains.

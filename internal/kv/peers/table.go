@@ -72,6 +72,7 @@ type Table struct {
 	lastTick time.Duration
 	ticks    int
 	delay    peak
+	zoneOf   func(store uint64) string
 	verdict  verdict
 	leading  bool
 	// A store that was itself paused blames nobody until this time.

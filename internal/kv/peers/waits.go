@@ -29,7 +29,7 @@ type Cause = seampb.Slowness_Cause
 
 // The causes.
 const (
-	// Network is a round trip from the store's nearest peer, since a leader needs only one follower.
+	// Network is a round trip from the store's nearest peer in another zone, since a leader needs only one follower.
 	Network = seampb.Slowness_NETWORK
 	// Disk is a sync of the log.
 	Disk = seampb.Slowness_DISK

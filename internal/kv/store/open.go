@@ -177,6 +177,7 @@ func (s *opening) openReplicas(cfg Config, random *rand.Rand) error {
 	s.env.Peers = peers.NewTable(s.env.Store, s.env.Incarnation, s.env.Boot, s.runtime)
 	s.env.Peers.AvoidWhenSlower(s.env.Settings().NodeSlowFactor)
 	s.env.Peers.SetWorkers(max(cfg.Workers, 1))
+	s.env.Peers.SetZones(site{Store: s.Store}.zoneOf)
 	s.index.init()
 	s.floor.load(s.Store)
 	s.env.Peers.Place(site{s.Store, s.runtime.Mono()})

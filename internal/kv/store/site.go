@@ -24,6 +24,11 @@ func (s site) Machine() string {
 	return own.Machine
 }
 
+func (s site) zoneOf(store uint64) string {
+	other, _ := s.env.Cluster().Store(store)
+	return other.Zone
+}
+
 func (s site) OnlyMachine() bool {
 	cluster := s.env.Cluster()
 	own, known := cluster.Store(s.env.Store)

@@ -28,7 +28,9 @@ var secondFailures = []struct {
 	{"a power cut during a refill", func(r *run, a, b *local.Node) error {
 		err := r.insistOn("config", "set", "snapshot.rate=128KiB", "node.dead-after=2s")
 		r.kill(a)
-		dropped := r.everyRange(func(rg placed) error { return expect(!slices.Contains(rg.Replicas, a.Addr), "%v votes in range %+v", a, rg) })
+		dropped := r.everyRange(func(rg placed) error {
+			return expect(!slices.Contains(rg.Replicas, a.Addr), "%v votes in range %+v", a, rg)
+		})
 		err = errors.Join(err, await(r.ctx, rearrangeLimit, dropped), sleep(r.ctx, time.Second)) // for the entry that follows the drop
 		early := r.metrics(others(r.cluster.Nodes(), a), "seam_voters_dropped_early_total")
 		r.kill(b)
