@@ -158,7 +158,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [invariants](decisions/invariants.md) | Which rules does the code assert, and which of those in every build? |
 | [simulator](decisions/simulator.md) | How is a rare schedule reached, and replayed? |
 | [recovery-model](decisions/recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
-| [farewells](decisions/farewells.md) | How could a reboot beside a dead node stop nothing? Two designs that are modelled, and not built. |
+| [farewells](decisions/farewells.md) | How could a reboot beside a dead node stop nothing? A clean stop proves itself, and a range drops a dead voter early. |
 | [black-box-check](decisions/black-box-check.md) | Do real processes keep the promises, judged from outside? |
 | [checking-transactions](decisions/checking-transactions.md) | How are transactions judged from outside, when callers die and replies are lost? |
 | [checking-answers](decisions/checking-answers.md) | How does the benchmark check every answer at full speed? |

@@ -1,6 +1,6 @@
 # Farewells, and dropping a dead voter early
 
-**Neither is built.** This entry has the two designs and what their models say. The store behaves as before.
+Both are built, as R46 and R45. This entry has the two designs, what their models say, and [what building them changed](#as-built).
 
 ## The problem
 
@@ -92,9 +92,9 @@ The default run takes 8 s of CPU, and the long searches take another minute and 
 
 **Not modelled:**
 
-- The two models are joined by argument, and no search runs both. Neither the simulator nor the mutants know of farewells.
+- The two models are joined by argument, and no search runs both. The simulator runs the real code of both.
 - A start that gives up leaves its tokens unused, so an image of the stop may take them later, after the next incarnation has run. That is a paused original beside its clone.
-  The other model searches this for three voters, but has no room for five voters and a clone. A store that gave up should go on asking for its tokens, to spoil them.
+  The other model searches this for three voters, but has no room for five voters and a clone. So a keeper also refuses a store that it has heard to be in another incarnation.
 - How long a start waits before it gives up. To give up beside a dead voter stops the ranges, so it should wait long for silent keepers, and not at all once a majority is impossible.
 - A late request for a token replaces a good one. That is searched for safety, but it can cost a store its farewell.
 - An image whose engine is older than its log, a damaged disk, a snapshot of a machine's memory, two random numbers that are equal, and peers of an older version.
@@ -119,6 +119,37 @@ If votes and acknowledgements are not weighed, the dropped voter and a restored 
 So does a leader's power cut just after it applied the end of the change, if it loses its commit index and the other survivor has not heard. Both are then back in the joint configuration.
 One more entry on both survivors closes that window. The builder should append one, and say that a node may go only after that.
 
-**The price.** Suppose that C was only cut off, and returns, and A or B dies. Without the drop the range goes on. With it the range stops, even if C has caught up as a learner.
+### The price
+
+Suppose that C was only cut off, and returns, and A or B dies. Without the drop the range goes on. With it the range stops, even if C has caught up as a learner.
 It is out of danger once C is a voter again, so promotion should be prompt. The model has no time or zones, so it says nothing of when to drop, or of sparing a zone that falls silent together.
 Nor was the drop searched during a split or a merge, or from five voters.
+
+The price is in the nature of the drop. If A and a rebooted B may commit without C, then B and C must not commit without A: an old disk of B would join the first pair and lose what the second had written.
+Only the word that A is gone could help. B has every commit, so it could then go on alone if it counts in full and a survey passes. That is a new kind of quorum, which the reads, the high-water marks and the forced removal would all have to know. It is not modelled.
+
+## As built
+
+**The keeper's record is in the engine after all.** The log has no place for one. The keeper syncs the engine, and then syncs an empty frame of the log, whose stamp vouches for the engine (R21).
+So a disk without the record is either short of the sync counter or damaged.
+
+**The tokens travel by gRPC, outside membership.** A start must decide its incarnation before the store opens, and membership needs the incarnation to introduce itself.
+The cost is that a waiting node can only try the addresses in its farewell. If its own has changed, the others' may have too, so it then waits for 10 s and not for `node.dead-after`.
+
+**A sole keeper is dangerous in a full stop.** The first rule was the model's advice: one keeper whenever only one peer answers. But in a cluster that stops node by node, the last but one then depends on the last,
+and every earlier node on those two. The loss of one disk would have cost all of them their incarnations, where the sync counters had cost nothing. Now a sole keeper is taken only if a fellow voter is lost and no peer has just stopped cleanly.
+So the last three keep their counters, and by induction any one node may fail to return. What is left: in a cluster of three or four, a node that stops cleanly and never returns protects nobody's reboot until it is dead.
+
+**The blank counter keeps its count.** Otherwise a clean stop would erase the machine's evidence against an older copy.
+
+**The dropped voter had to stay.** The trial removed it. A node that is away for ten minutes is far commoner than one that dies, and would have been copied whole, for hours, with its ranges on two voters.
+As a reserve it is promoted within a second or two of its return. A range that must split gives its reserve up, since a learner holds up a split.
+The entry that makes it a reserve is the "one more entry" that the model asked for.
+
+**The drop takes no digests.** Any other change of voters first runs a consistency check. For a terabyte that is over half an hour of CPU, in which the drop would protect nothing.
+It asks only for the survivors' sources, and does not drop if one is a copy of the other. A difference between them is then found after the repair and not before it, so it ends in a dispute that the dead node can no longer settle.
+
+**A range with nowhere to go keeps its voter.** Nothing would end the time on two voters, and farewells cover its planned reboots.
+
+**A zone is spared if over two thirds of its machines are silent, and at least two.** "All of them" would rebuild a large zone for one survivor, and would declare the rest dead as soon as the first returned.
+The wait is a multiple of `node.dead-after` and not a setting of its own, so that whoever shortens the one shortens both.
