@@ -14,10 +14,12 @@ Only the chosen design was built. The others were argued.
 | Collect by key, within a range | No. A range has one threshold, which reads, snapshots and the comparison of replicas all go by. |
 | **A pin with a span, in the record of the pins** | Chosen. The [model of pins](pins.md) had the case already: it is safe if a merge checks the limit. |
 
-Sharing the record makes a cursor's creation atomic with the horizon. The price is that advances compete with backups' pins, so a node makes at most 20 changes a second.
+Sharing the record makes a cursor's creation atomic with the horizon. The price is that advances compete with backups' pins, so a node makes at most 10 changes a second for each certificate.
 
 **Cutting ranges at the bounds is not enough for safety.** A leader whose copy lacks the new cursor would still merge with a neighbor that has collected further. So the leader checks when it commits, by its own copy of any age.
 It also checks before it begins, or a copy that is only a poll behind its neighbor's would freeze that range and then abort. The cuts are there so that a small cluster, whose one range has every key, keeps only the cursor's history.
+
+A reader can thus cause splits, and could have made thousands of ranges by creating and dropping cursors. So after its first 60 it may make one in ten seconds.
 
 ## The limit
 

@@ -41,7 +41,7 @@ A covering timestamp alone was not enough for a pin of the present: a leader who
 
 ## Without the first range
 
-Collection must pause, since a node cannot tell a lost majority from being cut off. A time limit short of the longest pin would break pins, so the limit is 25 hours. By arithmetic, nothing stops soon:
+Collection must pause, since a node cannot tell a lost majority from being cut off. A time limit short of the longest pin would break pins, so the limit was 25 hours, and is a week since there are [cursors](cursors.md). By arithmetic, nothing stops soon:
 
 | | at the defaults |
 | --- | --- |

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -30,8 +31,10 @@ const (
 	maxName, maxBound = 128, 256
 	// holderBytes is the share of a certificate that is not an admin's.
 	holderBytes = system.MaxCursorBytes / 3
-	// Each change rewrites the record of the pins, and whoever else changes that must try again. So a node makes few.
-	changesPerSecond, changesAtOnce = 20, 100
+	// Each change rewrites the record of the pins, and whoever else changes that must try again. So a node makes few for each caller.
+	changesPerSecond, changesAtOnce = 10, 100
+	// A new cursor splits ranges, which only an admin may do at will.
+	createEvery, createsAtOnce = 10 * time.Second, 60
 	// A checkpoint may be so far ahead of the node's clock.
 	ahead = 5 * time.Second
 	// beginWithin bounds the wait for the ranges of a new cursor.
@@ -51,14 +54,15 @@ type Config struct {
 // Service takes calls whose contexts have a certs.Grant. It is safe for concurrent use.
 type Service struct {
 	seampb.UnimplementedCursorsServer
-	cfg  Config
-	pace *rate.Limiter
+	cfg Config
+	// paces has a *pace for the name of each certificate.
+	paces sync.Map
 }
 
+type pace struct{ changes, creates *rate.Limiter }
+
 // New returns a service.
-func New(cfg Config) *Service {
-	return &Service{cfg: cfg, pace: rate.NewLimiter(changesPerSecond, changesAtOnce)}
-}
+func New(cfg Config) *Service { return &Service{cfg: cfg} }
 
 // Do answers one call.
 func (s *Service) Do(ctx context.Context, req *seampb.CursorRequest) (*seampb.CursorResponse, error) {
@@ -69,7 +73,8 @@ func (s *Service) Do(ctx context.Context, req *seampb.CursorRequest) (*seampb.Cu
 	} else if own := s.cfg.ClusterID(); own != req.Cluster {
 		return nil, status.Errorf(codes.Unavailable, "the node is in cluster %s, not %.64s", own, req.Cluster)
 	}
-	c, asked := call{s, st, grant}, req.Cursor
+	own, _ := s.paces.LoadOrStore(grant.Name, &pace{rate.NewLimiter(changesPerSecond, changesAtOnce), rate.NewLimiter(rate.Every(createEvery), createsAtOnce)})
+	c, asked := call{s, own.(*pace), st, grant}, req.Cursor
 	if req.Kind == seampb.CursorRequest_LIST {
 		all, err := s.cfg.System.Read(ctx, system.PinsKey)
 		if err != nil {
@@ -94,6 +99,7 @@ func (s *Service) Do(ctx context.Context, req *seampb.CursorRequest) (*seampb.Cu
 
 type call struct {
 	*Service
+	*pace
 	store systemapi.Store
 	grant *certs.Grant
 }
@@ -128,7 +134,7 @@ func (c call) get(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor, er
 
 // change makes a cursor what next says, given what it is. Either may be nil. next is called until they are equal.
 func (c call) change(ctx context.Context, name string, next func(old *seampb.Cursor, all system.Cursors) (*seampb.Cursor, error)) (cursor *seampb.Cursor, _ error) {
-	if c.pace.Wait(ctx) != nil {
+	if c.changes.Wait(ctx) != nil {
 		return nil, status.Error(codes.Unavailable, "cursors are being changed too often; advance each only every few seconds")
 	}
 	err := c.cfg.System.Update(ctx, func(now *system.Copy) (_ []*seampb.SystemUpdate_Put, err error) {
@@ -164,12 +170,15 @@ func (c call) create(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor,
 	if err != nil {
 		return nil, err
 	}
+	mayCreate := sync.OnceValue(func() bool { return c.grant.Role == certs.Admin || c.creates.Allow() })
 	cursor, err := c.change(ctx, asked.Name, func(old *seampb.Cursor, all system.Cursors) (*seampb.Cursor, error) {
 		if old == nil {
 			made := &seampb.Cursor{Name: asked.Name, Start: asked.Start, End: asked.End, Timestamp: begins, Created: begins, Ttl: cmp.Or(asked.Ttl, int64(defaultTTL)), By: c.grant.Name}
 			own := slices.DeleteFunc(append(slices.Clone(all), made), func(other *seampb.Cursor) bool { return other.By != made.By })
 			if own.Bytes() > holderBytes && c.grant.Role != certs.Admin {
 				return nil, status.Errorf(codes.FailedPrecondition, "the cursors of %q would take more than %d KiB: drop some", made.By, holderBytes>>10)
+			} else if !mayCreate() {
+				return nil, status.Errorf(codes.FailedPrecondition, "%q has made too many cursors lately, and may make one every %v", made.By, createEvery)
 			}
 			return made, nil
 		} else if err := c.mayChange(old); err != nil {

@@ -19,17 +19,22 @@ import (
 )
 
 // archiveScript has two archivers, which are cut short at random, empty a prefix that writers keep filling and overwriting.
-// A feed sees what each archival deleted, and the archive must have just that version.
+// A feed sees what each archival deleted, and the archive must have just that version. It reads only at the end, so a cursor must have kept all that history.
 func archiveScript(full bool) Script {
 	duration := sized(full, 90*time.Second, 10*time.Second)
 	names := sized(full, []string{"kill", "kill-majority", "kill-all", "flap", "stop", "pause", "wipe", "partition", "mute", "deafen"}, []string{"kill", "pause"})
-	return Script{nodes: 4, settings: override(StormSettings, []string{"history.keep=5m"}), play: func(r *run) error {
+	return Script{nodes: 4, settings: StormSettings, play: func(r *run) error {
 		c, err := client.New(client.Config{Endpoints: r.endpoints, TLS: r.secure, Insecure: r.secure == nil})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		a := &archival{r: r, c: c, prefix: "archived/" + r.prefix, place: backup.InMemory(), began: r.goClients[0].Now() - int64(time.Second)}
+		a := &archival{r: r, c: c, prefix: "archived/" + r.prefix, place: backup.InMemory()}
+		span := keys.Prefix([]byte(a.prefix))
+		cursor, err := c.CreateCursor(r.ctx, "archive", span.Start, span.End, time.Hour)
+		if a.began = cursor.Timestamp; err != nil {
+			return err
+		}
 		storm, calm := context.WithCancel(r.ctx)
 		defer calm()
 		var workers errgroup.Group
