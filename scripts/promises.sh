@@ -71,7 +71,7 @@ backups() {
 }
 
 feeds() {
-	for name in feed feed-copy etcd-watch archive; do play "$name" scenario "$name"; done
+	for name in feed feed-copy etcd-watch archive backup-partial; do play "$name" scenario "$name"; done
 }
 
 wide() { play wide scenario wide; }

@@ -211,9 +211,9 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P243 | A capture and the release of an expired hold never get the same money. | The packages' tests |
 | P244 | A transaction of 8,192 keys happens wholly or not at all. | *`TestPayrollIsOneTransaction`* |
 | P221 | A cursor keeps its span's history, and no other, until it is advanced, dropped or expired. Only its creator and an admin can change it. | `archive`; *`TestStormsWithCursors`*, *`TestMergeKeepsToTheGCLimit`*, *`TestCursorKeepsOnlyItsPrefixForItsReader`* |
-| P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | *`TestBackupGoesOnBesideALostRange`* |
 | P290 | With four nodes or more, a clean stop and a reboot stop no range, whenever another node dies. With three, that holds once the other is down. An image of the stop is an old disk. | `second-failure`; *`clean_stop_proves_itself`*, *`TestCleanRebootsBesideADeadNodeStopNoRange`*, *`TestImageOfACleanStopIsAnOldDisk`* |
 | P291 | While a dead node is being replaced, its fellows may lose power. If it returns first, it votes again without a copy. If a fellow is lost first, a salvage keeps every write. | `second-failure`; *`dead_voter_is_dropped_early`*, the simulator's rehearsals |
 | P292 | `seam node may-stop` succeeds only if each of the node's ranges goes on without it. | *`TestNodeMayStopOnlyOnceADeadFellowIsReplaced`*, *`TestStatefulSet`* |
 | P293 | After the loss of any two of five or more machines, settings change, a bystander can be drained, and a new node gets ready. | *`TestLostRangeHoldsUpNoBystander`* |
 | P294 | A distant zone leads the spans whose policy names it. A zone that is away is not copied for twelve times `node.dead-after`. | *`TestDistantRegionLeadsOnlyIfAskedAndWell`*, *`TestRegionThatIsAwayIsNotCopied`* |
+| P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | `backup-partial`; *`TestBackupGoesOnBesideALostRange`* |

@@ -98,6 +98,7 @@ var Scenarios = []Scenario{
 	// Backups.
 	{"backup", Quick, backupScript, "a backup follows payments and archival while its owners fail; a restore equals a scan, and no repeat pays twice"},
 	{"backup-places", Quick, placesScript, "a folder and S3 lose files, fail and are pruned; each backup that is confirmed is restored, and equals a scan"},
+	{"backup-partial", Manual, oneSize(partialScript()), "a backup follows payments through two losses of ranges, and a time in between is restored"},
 	{"archive", Quick, archiveScript, "archivals are cut short beside late writers, in a storm; no acknowledged write is lost, and a feed marks just their deletions"},
 
 	// Threads that are held between two statements.

@@ -19,6 +19,7 @@ import (
 // backupStatus is what "seam backup" prints, and "seam status" for each job.
 type backupStatus struct {
 	Timestamp int64 `json:",string"`
+	Partial   int64 `json:"partial_through,string"`
 	Owner     string
 }
 
