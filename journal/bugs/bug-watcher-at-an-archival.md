@@ -9,3 +9,5 @@
 **The fixes.** A queued revision has a size. A range's pages grow fourfold, to 1 MiB, as far as the feed's memory allows.
 
 **The tests.** `TestLargeRevisionKeepsTheNextOutOfItsOutbox` and `TestPagesOfABusyRangeGrowWithinTheFeedsMemory`.
+
+With a round trip of 7 ms, the watcher then had all 200,000 deletions in 6 s. The Go client's feed took 2 s, where it had taken 18 to 27.

@@ -49,4 +49,6 @@ A coordinator of 0.3 would drop the flag in silence, so the command refuses unti
 Those cores waited at most 7 s for the host. With no limit the archival fills only a third of the 10 s that are measured, and still takes the reads past their 5 ms once. So the default is 60,000.
 It was not run beside the whole job, with its 550,000 requests a second and its faults.
 
+Beside four writers that overwrote the prefix's keys at random, 200,000 keys took 5.9 s and 279 transactions on four cores, of which 91 were declined. Two runs while the machine was far busier took 16 and 21 s, and a late put then waited up to 1.4 s.
+
 In the scenario `archive`, 90 s of faults let 3 runs finish and cut 143 short. They deleted 10,902 keys, each of which the archive had in just that version.

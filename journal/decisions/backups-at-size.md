@@ -38,3 +38,8 @@ The first draft had a hole, which was found by reading. An author vouches for ev
 The job's record has at most 16 spans that cover its holes, and they lower the GC limit as cursors do. With more lost ranges than that, the keys between some of them keep their history too.
 Partial manifests are found by going back from the record's time, whose random last digits no copy shares. Going forward on a fixed grid would have let a drill's file into the real cluster's backup.
 A restore of the whole cluster from partial manifests, with its holes in doubt as after a salvage, is not built.
+
+## Runs
+
+With 241,920 manifests in a place whose pages take 150 ms, `seam backup --follow --detach` took 1 s and 11 listings. It used to fail after a minute.
+In one run of `backup-partial`, two of five nodes were away twice for 27 s under payments. The backup was whole 3.1 s after they were back, with no gap, and a restore of a time in the first outage lost no payment and paid none twice.
