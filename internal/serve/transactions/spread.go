@@ -55,6 +55,5 @@ func (s *spreader) review(now time.Duration, transactions, batches uint64, from,
 	goesOn := s.seen.Swap(false) && size > 1 && size*nodes*smallerWhenCalm >= from
 	if from > 0 && nodes > 1 && (s.full >= fullWindows || goesOn) {
 		s.asksUntil.Store(int64(now + lasts))
-		s.sharesUntil.Store(int64(now + 2*lasts))
 	}
 }

@@ -32,7 +32,7 @@ func TestSpreadingBeginsUnderALastingLoadAndEndsWithIt(t *testing.T) {
 			now, transactions, batches = now+window, transactions+c.size, batches+1
 			s.review(now, transactions, batches, c.from, c.nodes)
 		}
-		if shares, asks := s.take(false, now); asks != c.asks || !shares && (asks || c.spread) {
+		if shares, asks := s.take(false, now); asks != c.asks || !shares && c.spread {
 			t.Errorf("after %s it shares: %t, and asks: %t", c.what, shares, asks)
 		}
 	}

@@ -138,9 +138,12 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 // share has a call take add locks, if other nodes are likely to be coordinating.
 func (s *Service) share(k *call, spread bool) {
 	shares, asks := s.spreader.take(spread, k.Arrived)
-	if always := s.cfg.SpreadFrom() == 1; (shares || always) && s.cfg.Version() >= version.Four {
+	always := s.cfg.SpreadFrom() == 1
+	if !shares && !asks && !always || s.cfg.Version() < version.Four {
+		return
+	}
+	if k.spreads = asks || always; shares || always { // the clients of earlier releases never spread
 		k.ShareKeys(spread && s.cfg.Outranked())
-		k.spreads = asks || always
 	}
 }
 
