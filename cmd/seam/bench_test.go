@@ -52,7 +52,13 @@ func TestBenchLedger(t *testing.T) {
 func TestBenchTransfers(t *testing.T) {
 	t.Parallel()
 	_, s := startCluster(t, local.Config{Nodes: 3})
-	for _, flags := range [][]string{{"--rate", "300", "--read-rate", "100"}, {"--rate", "0", "--concurrency", "16", "--house", "--request-ids", "unrelated"}} {
+	for i, flags := range [][]string{
+		{"--rate", "300", "--read-rate", "100"}, {"--rate", "0", "--concurrency", "16", "--house", "--request-ids", "unrelated"},
+		{"--rate", "0", "--concurrency", "16", "--fee", "--read-rate", "100"}, {"--rate", "0", "--concurrency", "16", "--fee", "--statements"},
+	} {
+		if i == 2 {
+			s.ok("config", "set", "txn.spread-from=1")
+		}
 		args := append([]string{"bench", "transfers", "--accounts", "50", "--ranges", "5", "--journal-ranges", "2", "--warm-up", "0", "--duration", "1s", "--audit-every", "50ms"}, flags...)
 		out, progress, code := s.run(append(args, "--json")...)
 		var r transfers.Report

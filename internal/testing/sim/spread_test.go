@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 func TestSeveralCoordinatorsInStorms(t *testing.T) {
@@ -169,6 +170,13 @@ func TestRepeatUnderAnAddLockWaitsForTheFirstCallsPart(t *testing.T) {
 		}
 		if unlock.Release(); repeat.Wait().Error != nil || !repeat.Result.Replayed {
 			t.Errorf("the repeat has %v", repeat.Response)
+		}
+		question := c.newCall(&seampb.Request{Write: &seampb.Write{Key: payment.RequestId, Mutation: new(seampb.Mutation), Asks: true}}, nil)
+		question.attempt()
+		for e := range steps.Effects(question.Wait().Request.GetEffects()) {
+			if e.Did != steps.Added || e.Grant == 0 {
+				t.Errorf("the record has the effect %+v, which another session's add could pass for", e)
+			}
 		}
 	}
 }
