@@ -81,7 +81,7 @@ func (t *Transaction) askToAdd() {
 
 // request returns the slot's Lock.
 func (l *slot) request() steps.Lock {
-	if l.asked&sole != 0 || l.IsSpan() {
+	if l.asked&sole != 0 || l.asked&(steps.Queues|steps.Yields) == 0 {
 		return steps.Lock{Extent: l.Extent, Flags: l.asked &^ sole}
 	}
 	ask := l.ask

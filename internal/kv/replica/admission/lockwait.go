@@ -166,22 +166,23 @@ func (q *Queue) claimed() (list []byte) {
 
 // keysClaimed appends the keys with add locks that parked gets and writes wait for, unless one of those is overdue.
 func (q *Queue) keysClaimed(list []byte) []byte {
-	from, claims := len(list), 0
+	var claims []steps.Lock
 	for _, c := range q.parked {
 		e, keepsOut := steps.Extent{}, steps.Joined
 		switch read := c.Request.Read; {
-		case c.waiting == nil || claims == maxKeyClaims:
+		case c.waiting == nil || len(claims) == maxKeyClaims:
 			continue
 		case read == nil && !c.Request.Write.AsksAboutEffect(): // any session might take the gap before it
 			e, keepsOut = eval.ExtentOf(c.Request.Write), steps.Rival
 		case read != nil && read.Mode == seampb.Read_CURRENT && !read.Snapshot:
 			e = extentOf(read)
 		}
-		if e.Key == nil || e.IsSpan() || keepsOut == steps.Joined && steps.AnyMeets(list[from:], e) {
+		if e.Key == nil || e.IsSpan() || slices.ContainsFunc(claims, func(l steps.Lock) bool { return l.Flags == keepsOut && l.Meets(e) }) {
 			continue
 		}
 		if lock := q.machine.Data.Locks.Earliest(e); lock != nil && lock.FlagsOf(e.Key)&steps.Adds != 0 && !q.isOverdue(lock) {
-			list, claims = steps.AppendLock(list, steps.Lock{Extent: e, Flags: keepsOut}), claims+1
+			claims = append(claims, steps.Lock{Extent: e, Flags: keepsOut})
+			list = steps.AppendLock(list, claims[len(claims)-1])
 		}
 	}
 	return list
