@@ -14,10 +14,15 @@ import (
 const busyPatience = 5 * time.Second
 
 // Recoverer returns one for the node's store.
-func (s *Service) Recoverer() *recovery.Recoverer { return recovery.New(recovering{s}) }
+func (s *Service) Recoverer() *recovery.Recoverer {
+	return recovery.New(recovering{s, &reminders{send: s.ask, waiting: map[sessionName][]reminder{}}})
+}
 
 // recovering is the service as a recovery.Cluster. It is called inside the store, which it must not call back.
-type recovering struct{ *Service }
+type recovering struct {
+	*Service
+	plain *reminders
+}
 
 func (r recovering) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 	go r.cfg.Client.GoStep(&seampb.Request{Write: w, Admin: true}, nil, func(resp *seampb.Response) {
@@ -30,10 +35,16 @@ func (r recovering) Send(w *seampb.Write, then func(*seampb.Response, error)) {
 }
 
 func (r recovering) Remind(reminder *seampb.Reminder, timeout time.Duration, then func(keep bool)) {
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout+busyPatience)
-		defer cancel()
-		addr := r.cfg.AddressOf(reminder.Session.Coordinator)
-		then(addr != "" && r.cfg.Client.Remind(ctx, addr, reminder))
-	}()
+	if reminder.Overdue || reminder.Awaited || len(reminder.Parts) == 0 {
+		go func() { then(r.ask(reminder, timeout)) }()
+	} else {
+		r.plain.add(reminder, timeout, then)
+	}
+}
+
+func (s *Service) ask(reminder *seampb.Reminder, timeout time.Duration) (keep bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout+busyPatience)
+	defer cancel()
+	addr := s.cfg.AddressOf(reminder.Session.Coordinator)
+	return addr != "" && s.cfg.Client.Remind(ctx, addr, reminder)
 }
