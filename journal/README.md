@@ -35,7 +35,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [coordinator-speed](decisions/coordinator-speed.md) | Where does a round of transfers spend its time, and what shortened it? |
 | [overlapping-rounds](decisions/overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
 | [locks-in-the-ranges](decisions/locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
-| [add-locks](decisions/add-locks.md) | How could every node coordinate transfers on one hot account? It is modelled, and not built. |
+| [add-locks](decisions/add-locks.md) | How could every node coordinate transfers on one hot account? |
 | [computed-keys](decisions/computed-keys.md) | How is a key locked that holds a sequence number or the commit time? |
 | [a-node-coordinates](decisions/a-node-coordinates.md) | How does any language make a safe payment, and what did that cost the Go client? |
 | [exactly-once](decisions/exactly-once.md) | How does a retried write apply once, without a record for every write? |
