@@ -37,6 +37,8 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [locks-in-the-ranges](decisions/locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
 | [add-locks](decisions/add-locks.md) | How could every node coordinate transfers on one hot account? |
 | [computed-keys](decisions/computed-keys.md) | How is a key locked that holds a sequence number or the commit time? |
+| [expiry](decisions/expiry.md) | How do holds and keys expire, when no answer may depend on a clock? |
+| [slow-payments](decisions/slow-payments.md) | Where is a payment counted, so that the figures are those that callers see? |
 | [a-node-coordinates](decisions/a-node-coordinates.md) | How does any language make a safe payment, and what did that cost the Go client? |
 | [exactly-once](decisions/exactly-once.md) | How does a retried write apply once, without a record for every write? |
 | [failing-disks](decisions/failing-disks.md) | What does a node do when its disk fails? |

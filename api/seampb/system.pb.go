@@ -129,6 +129,7 @@ type SetPolicyRequest struct {
 	// These are as in Policy. One that is absent stays as it is.
 	Replicas      *uint32 `protobuf:"varint,4,opt,name=replicas,proto3,oneof" json:"replicas,omitempty"`
 	LeaderZone    *string `protobuf:"bytes,5,opt,name=leader_zone,json=leaderZone,proto3,oneof" json:"leader_zone,omitempty"`
+	ExpireAfter   *int64  `protobuf:"varint,6,opt,name=expire_after,json=expireAfter,proto3,oneof" json:"expire_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *SetPolicyRequest) GetLeaderZone() string {
 		return *x.LeaderZone
 	}
 	return ""
+}
+
+func (x *SetPolicyRequest) GetExpireAfter() int64 {
+	if x != nil && x.ExpireAfter != nil {
+		return *x.ExpireAfter
+	}
+	return 0
 }
 
 type ListPoliciesRequest struct {
@@ -604,16 +612,18 @@ const file_api_seampb_system_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03set\x18\x02 \x03(\tR\x03set\x12\x14\n" +
-	"\x05unset\x18\x03 \x03(\tR\x05unset\"\xb4\x01\n" +
+	"\x05unset\x18\x03 \x03(\tR\x05unset\"\xed\x01\n" +
 	"\x10SetPolicyRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1f\n" +
 	"\breplicas\x18\x04 \x01(\rH\x00R\breplicas\x88\x01\x01\x12$\n" +
 	"\vleader_zone\x18\x05 \x01(\tH\x01R\n" +
-	"leaderZone\x88\x01\x01B\v\n" +
+	"leaderZone\x88\x01\x01\x12&\n" +
+	"\fexpire_after\x18\x06 \x01(\x03H\x02R\vexpireAfter\x88\x01\x01B\v\n" +
 	"\t_replicasB\x0e\n" +
-	"\f_leader_zone\"\x15\n" +
+	"\f_leader_zoneB\x0f\n" +
+	"\r_expire_after\"\x15\n" +
 	"\x13ListPoliciesRequest\"Q\n" +
 	"\x11DropPolicyRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +

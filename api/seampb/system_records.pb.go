@@ -285,7 +285,9 @@ type Policy struct {
 	// 3 or 5, or 0 to follow the setting "replicas".
 	Replicas uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The ranges keep a replica in this zone, and are led from it while that is well.
-	LeaderZone    string `protobuf:"bytes,4,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	LeaderZone string `protobuf:"bytes,4,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	// Its keys are deleted once they have not been written for so many nanoseconds, unless that is 0. It needs cluster version 4.
+	ExpireAfter   int64 `protobuf:"varint,5,opt,name=expire_after,json=expireAfter,proto3" json:"expire_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *Policy) GetLeaderZone() string {
 		return x.LeaderZone
 	}
 	return ""
+}
+
+func (x *Policy) GetExpireAfter() int64 {
+	if x != nil {
+		return x.ExpireAfter
+	}
+	return 0
 }
 
 // Pins is the record "pins".
@@ -1399,13 +1408,14 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x0fClusterSettings\x12 \n" +
 	"\vassignments\x18\x01 \x03(\tR\vassignments\"7\n" +
 	"\bPolicies\x12+\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x0f.seam.v1.PolicyR\bpolicies\"m\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x0f.seam.v1.PolicyR\bpolicies\"\x90\x01\n" +
 	"\x06Policy\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1f\n" +
 	"\vleader_zone\x18\x04 \x01(\tR\n" +
-	"leaderZone\"m\n" +
+	"leaderZone\x12!\n" +
+	"\fexpire_after\x18\x05 \x01(\x03R\vexpireAfter\"m\n" +
 	"\x04Pins\x12 \n" +
 	"\x04pins\x18\x01 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x10R\ahorizon\x12)\n" +

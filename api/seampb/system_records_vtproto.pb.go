@@ -192,6 +192,7 @@ func (m *Policy) CloneVT() *Policy {
 	r := new(Policy)
 	r.Replicas = m.Replicas
 	r.LeaderZone = m.LeaderZone
+	r.ExpireAfter = m.ExpireAfter
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -728,6 +729,9 @@ func (this *Policy) EqualVT(that *Policy) bool {
 		return false
 	}
 	if this.LeaderZone != that.LeaderZone {
+		return false
+	}
+	if this.ExpireAfter != that.ExpireAfter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1588,6 +1592,11 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpireAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireAfter))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.LeaderZone) > 0 {
 		i -= len(m.LeaderZone)
@@ -2587,6 +2596,9 @@ func (m *Policy) SizeVT() (n int) {
 	l = len(m.LeaderZone)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpireAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpireAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3874,6 +3886,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderZone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpireAfter", wireType)
+			}
+			m.ExpireAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpireAfter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6823,6 +6854,25 @@ func (m *Policy) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LeaderZone = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpireAfter", wireType)
+			}
+			m.ExpireAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpireAfter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,6 +88,10 @@ func (m *SetPolicyRequest) CloneVT() *SetPolicyRequest {
 		tmpVal := *rhs
 		r.LeaderZone = &tmpVal
 	}
+	if rhs := m.ExpireAfter; rhs != nil {
+		tmpVal := *rhs
+		r.ExpireAfter = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -336,6 +340,9 @@ func (this *SetPolicyRequest) EqualVT(that *SetPolicyRequest) bool {
 		return false
 	}
 	if p, q := this.LeaderZone, that.LeaderZone; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.ExpireAfter, that.ExpireAfter; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -668,6 +675,11 @@ func (m *SetPolicyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpireAfter != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpireAfter))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.LeaderZone != nil {
 		i -= len(*m.LeaderZone)
@@ -1122,6 +1134,9 @@ func (m *SetPolicyRequest) SizeVT() (n int) {
 	if m.LeaderZone != nil {
 		l = len(*m.LeaderZone)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpireAfter != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpireAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1595,6 +1610,26 @@ func (m *SetPolicyRequest) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.LeaderZone = &s
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpireAfter", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpireAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2668,6 +2703,26 @@ func (m *SetPolicyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			s := stringValue
 			m.LeaderZone = &s
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpireAfter", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpireAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

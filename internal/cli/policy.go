@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,27 +33,32 @@ func newPolicy() *cobra.Command {
 	}, func(ctx context.Context, s *session, span keys.Span) (*seampb.Policies, error) {
 		return admin.System(ctx, s.admin, seampb.SystemClient.DropPolicy, &seampb.DropPolicyRequest{Nonce: nonce(), Start: span.Start, End: span.End})
 	})
-	return group("policy", "Give a span its own number of replicas, or a zone for its leaders", []*cobra.Command{newPolicySet(), list, drop})
+	return group("policy", "Give a span its own number of replicas, a zone for its leaders, or an expiry", []*cobra.Command{newPolicySet(), list, drop})
 }
 
 func newPolicySet() *cobra.Command {
 	var (
 		replicas uint32
 		zone     string
+		after    time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "set START END",
-		Short: "Set the replicas, or the leaders' zone, of the keys from START up to END",
-		Long: `Set the replicas, or the leaders' zone, of the keys from START up to END. An empty END
+		Short: "Set the replicas, the leaders' zone or the expiry of the keys from START up to END",
+		Long: `Set the replicas, the leaders' zone or the expiry of the keys from START up to END. An empty END
 is the end of the keyspace. What no flag names stays as it is.
 
 Ranges split at the span's bounds, and then change while they serve. Until they
-have all their replicas, "seam status" counts them as under-replicated.`,
+have all their replicas, "seam status" counts them as under-replicated.
+
+An expiry also deletes the keys that are already older, beginning at once.`,
 		Example: `  seam policy set --prefix acct/ --replicas 5
-  seam policy set "" "" --leader-zone us-east-1a`,
+  seam policy set "" "" --leader-zone us-east-1a
+  seam policy set --prefix session/ --expire-after 24h`,
 	}
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, `3 or 5; 0 follows "seam config set replicas"`)
 	cmd.Flags().StringVar(&zone, "leader-zone", "", `lead from this zone while a replica there is well; "" is any`)
+	cmd.Flags().DurationVar(&after, "expire-after", 0, "delete each key once it has not been written for this long; 0 is never")
 	return policyCommand(cmd, func(ctx context.Context, s *session, span keys.Span) (*seampb.Policies, error) {
 		req := &seampb.SetPolicyRequest{Nonce: nonce(), Start: span.Start, End: span.End}
 		if cmd.Flags().Changed("replicas") {
@@ -60,10 +67,17 @@ have all their replicas, "seam status" counts them as under-replicated.`,
 		if cmd.Flags().Changed("leader-zone") {
 			req.LeaderZone = &zone
 		}
-		if req.Replicas == nil && req.LeaderZone == nil {
-			return nil, invalid(errors.New("give --replicas or --leader-zone"))
+		if cmd.Flags().Changed("expire-after") {
+			req.ExpireAfter = new(int64(after))
 		}
-		return admin.System(ctx, s.admin, seampb.SystemClient.SetPolicy, req)
+		if req.Replicas == nil && req.LeaderZone == nil && req.ExpireAfter == nil {
+			return nil, invalid(errors.New("give --replicas or --leader-zone, or --expire-after"))
+		}
+		policies, err := admin.System(ctx, s.admin, seampb.SystemClient.SetPolicy, req)
+		if err == nil && after != 0 && !slices.ContainsFunc(policies.Policies, func(p *seampb.Policy) bool { return p.ExpireAfter != 0 }) {
+			return nil, errors.New(`the rest of the policy is set, but not its expiry, which needs release 0.4 on every node and then "seam upgrade"`)
+		}
+		return policies, err
 	})
 }
 
@@ -85,12 +99,18 @@ type policyJSON struct {
 	// Replicas is left out if the span follows the cluster's setting.
 	Replicas   uint32 `json:"replicas,omitempty"`
 	LeaderZone string `json:"leader_zone,omitempty"`
+	// ExpireAfter is like "24h0m0s".
+	ExpireAfter string `json:"expire_after,omitempty"`
 }
 
 func describePolicies(policies []*seampb.Policy) []policyJSON {
 	list := []policyJSON{}
 	for _, p := range policies {
-		list = append(list, policyJSON{keys.Escape(p.Start), keys.Escape(p.End), p.Replicas, p.LeaderZone})
+		shown := policyJSON{Start: keys.Escape(p.Start), End: keys.Escape(p.End), Replicas: p.Replicas, LeaderZone: p.LeaderZone}
+		if p.ExpireAfter != 0 {
+			shown.ExpireAfter = time.Duration(p.ExpireAfter).String()
+		}
+		list = append(list, shown)
 	}
 	return list
 }
@@ -100,13 +120,13 @@ func (s *session) printPolicies(policies *seampb.Policies) error {
 	if s.json {
 		return printJSON(s.out, list)
 	}
-	t := newTable(s.out, "START", "END", "REPLICAS", "LEADER ZONE")
+	t := newTable(s.out, "START", "END", "REPLICAS", "LEADER ZONE", "EXPIRE AFTER")
 	for _, p := range list {
 		replicas := "as the cluster"
 		if p.Replicas != 0 {
 			replicas = fmt.Sprint(p.Replicas)
 		}
-		t.row(p.Start, p.End, replicas, cmp.Or(p.LeaderZone, "any"))
+		t.row(p.Start, p.End, replicas, cmp.Or(p.LeaderZone, "any"), cmp.Or(p.ExpireAfter, "never"))
 	}
 	return t.Flush()
 }

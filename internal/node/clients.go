@@ -126,6 +126,7 @@ func (n *Node) dial(ctx context.Context, addr string) (net.Conn, error) {
 func (n *Node) serveClients() error {
 	publicapi.Register(n.server.RPC(), n.client, &n.server.Metrics().Transactions)
 	n.serveSystem()
+	n.startExpiry()
 	n.serveCursors()
 	n.watches = etcdapi.Register(n.server.RPC(), n.client, etcdapi.Node{
 		Addr: n.addr, TLS: n.certs != nil, Members: n.addresses, MaxResponse: n.server.Pool().Largest(),

@@ -29,6 +29,7 @@ import (
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/net/transport"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/ops/expiry"
 	"github.com/seamkv/seam/internal/serve/backupapi"
 	"github.com/seamkv/seam/internal/serve/cursorapi"
 	"github.com/seamkv/seam/internal/serve/etcdapi"
@@ -59,6 +60,7 @@ type Node struct {
 	server       *server.Server
 	client       *client.Client // behind both APIs, relayed reads and transactions
 	transactions *transactions.Service
+	expiry       expiry.Sweeper
 	system       *systemapi.Service
 	watches      *etcdapi.Watches
 	surveyor     *admin.Client // behind the console

@@ -19,7 +19,7 @@ import (
 func (n *Node) serveSystem() {
 	others := admin.New(nil, n.clientTLS())
 	n.system = systemapi.New(systemapi.Config{
-		Addr: n.addr, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID, Nodes: n.addresses, Connect: others.Conn,
+		Addr: n.addr, Cluster: n.client, Store: n.systemStore, Version: n.clusterVersion, ClusterID: n.clusterID, Nodes: n.addresses, Connect: others.Conn,
 		Actor: server.ActorIn, Logger: n.cfg.Logger, FS: n.cfg.FS, Dir: n.cfg.Dir,
 	})
 	n.server.RegisterSystem(n.system)
@@ -113,6 +113,7 @@ func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
 		oldest = time.Duration(n.timeForAges() - st.Pins[0].Timestamp)
 	}
 	s.gauge("policies", "Spans that have a policy.", float64(len(st.GetPolicies())))
+	s.counter("keys_expired_total", "Keys that this node has deleted because they outlived their policy.", n.expiry.Expired.Load())
 	s.gauge("replicas_of_five", "Replicas of ranges that should have five.", float64(stats.ReplicasOfFive))
 	s.gauge("pins", "Pins on history.", float64(len(st.GetPins())))
 	s.gauge("oldest_pin_age_seconds", "How far back the oldest pin keeps history.", oldest.Seconds())

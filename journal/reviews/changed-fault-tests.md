@@ -1917,3 +1917,4 @@ No earlier seed or scenario is judged differently. Two checks are looser in the 
 | Scenario `zone` | It sets `replicas.first=3`. | It counts on one replica of each range in each zone. |
 | The simulator's `scanReplicas` | Only in the new band with distance, it asks each replica again after a second. | A follower waits 30 ms for its leader, and then sends the client there. |
 | `TestStatefulSet` | It also runs the `preStop` hook. | It is new. |
+- The scenarios `upgrade` and its calm twin also send a ceiling, a deadline and a computed key between their steps, which must be refused until the upgrade is final. Their faults and limits are as they were.

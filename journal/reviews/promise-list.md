@@ -217,3 +217,5 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P293 | After the loss of any two of five or more machines, settings change, a bystander can be drained, and a new node gets ready. | *`TestLostRangeHoldsUpNoBystander`* |
 | P294 | A distant zone leads the spans whose policy names it. A zone that is away is not copied for twelve times `node.dead-after`. | *`TestDistantRegionLeadsOnlyIfAskedAndWell`*, *`TestRegionThatIsAwayIsNotCopied`* |
 | P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | `backup-partial`; *`TestBackupGoesOnBesideALostRange`* |
+| P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | *`TestKeysExpireAndNeverEarly`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
+| P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |

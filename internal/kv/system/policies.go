@@ -14,8 +14,8 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// A policy says how many replicas the ranges of a span have, and where they are led from. A range's leader
-// copies that into its descriptor, by which all else goes (R20).
+// A policy says how many replicas the ranges of a span have, where they are led from, and when their keys expire. A range's leader
+// copies the first two into its descriptor, by which all else goes (R20).
 
 // PoliciesKey is their record, which every node polls for.
 const PoliciesKey = "policies"
@@ -87,14 +87,14 @@ func (ps Policies) Edit(span keys.Span, change func(*seampb.Policy)) (edited Pol
 	for i, start := range starts[:len(starts)-1] {
 		piece := &seampb.Policy{Start: start, End: starts[i+1]}
 		for _, old := range ps.within(piece.Span()) {
-			piece.Replicas, piece.LeaderZone = old.Replicas, old.LeaderZone
+			piece.Replicas, piece.LeaderZone, piece.ExpireAfter = old.Replicas, old.LeaderZone, old.ExpireAfter
 		}
 		if span.Contains(start) {
 			change(piece)
 		}
 		switch last := len(edited) - 1; {
-		case piece.Replicas == 0 && piece.LeaderZone == "":
-		case last >= 0 && bytes.Equal(edited[last].End, start) && edited[last].Replicas == piece.Replicas && edited[last].LeaderZone == piece.LeaderZone:
+		case sayTheSame(piece, nil):
+		case last >= 0 && bytes.Equal(edited[last].End, start) && sayTheSame(edited[last], piece):
 			edited[last].End = piece.End
 		default:
 			edited = append(edited, piece)
@@ -103,11 +103,27 @@ func (ps Policies) Edit(span keys.Span, change func(*seampb.Policy)) (edited Pol
 	return edited
 }
 
+func sayTheSame(a, b *seampb.Policy) bool {
+	return a.GetReplicas() == b.GetReplicas() && a.GetLeaderZone() == b.GetLeaderZone() && a.GetExpireAfter() == b.GetExpireAfter()
+}
+
+// Clear is the change that takes keys out of every policy.
+func Clear(p *seampb.Policy) { p.Replicas, p.LeaderZone, p.ExpireAfter = 0, "", 0 }
+
+// At returns the policy of a key, or nil.
+func (ps Policies) At(key []byte) *seampb.Policy {
+	if own := ps.within(keys.Only(key)); len(own) > 0 {
+		return own[0]
+	}
+	return nil
+}
+
 // Over returns the policies together with others, which give way wherever both say the same kind of thing of a key.
 func (ps Policies) Over(others Policies) Policies {
 	for _, own := range ps {
 		others = others.Edit(own.Span(), func(p *seampb.Policy) {
 			p.Replicas, p.LeaderZone = cmp.Or(own.Replicas, p.Replicas), cmp.Or(own.LeaderZone, p.LeaderZone)
+			p.ExpireAfter = cmp.Or(own.ExpireAfter, p.ExpireAfter)
 		})
 	}
 	return others
@@ -118,7 +134,7 @@ func (ps Policies) Without(span keys.Span) (Policies, error) {
 	if len(ps.within(span)) == 0 {
 		return nil, ErrNoPolicy
 	}
-	return ps.Edit(span, func(p *seampb.Policy) { p.Replicas, p.LeaderZone = 0, "" }), nil
+	return ps.Edit(span, Clear), nil
 }
 
 // SetPolicies returns the put that replaces all the policies.
@@ -133,7 +149,7 @@ func (c *Copy) SetPolicies(ps Policies) (*seampb.SystemUpdate_Put, error) {
 // WellFormed reports whether policies from outside are as Edit and SetPolicies leave them.
 func (ps Policies) WellFormed() bool {
 	for i, p := range ps {
-		if p.Span().Empty() || max(len(p.Start), len(p.End)) > keys.MaxKeySize || i > 0 && keys.Before(p.Start, ps[i-1].End) {
+		if p.Span().Empty() || p.ExpireAfter < 0 || max(len(p.Start), len(p.End)) > keys.MaxKeySize || i > 0 && keys.Before(p.Start, ps[i-1].End) {
 			return false
 		}
 	}

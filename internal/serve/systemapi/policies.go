@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/system"
 )
@@ -19,12 +21,19 @@ import (
 func (s *Service) SetPolicy(ctx context.Context, req *seampb.SetPolicyRequest) (*seampb.Policies, error) {
 	if n := req.GetReplicas(); n != 0 && n != placement.Replication && n != placement.MostReplicas {
 		return nil, status.Errorf(codes.InvalidArgument, "a range has 3 replicas or 5, not %d", n)
-	} else if req.Replicas == nil && req.LeaderZone == nil {
-		return nil, status.Error(codes.InvalidArgument, "a policy needs a number of replicas, or a zone for its leaders")
+	} else if req.Replicas == nil && req.LeaderZone == nil && req.ExpireAfter == nil {
+		return nil, status.Error(codes.InvalidArgument, "a policy needs a number of replicas, a zone for its leaders, or an expiry")
+	} else if after := time.Duration(req.GetExpireAfter()); after != 0 && after < time.Second {
+		return nil, status.Errorf(codes.InvalidArgument, "keys can expire after a second at the soonest, not after %v", after)
+	} else if after != 0 && s.cfg.Version() < version.Four {
+		return nil, status.Error(codes.FailedPrecondition, `keys can expire only once every node runs release 0.4, and "seam upgrade" has made that final`)
 	}
 	var detail string
 	if req.Replicas != nil {
 		detail = fmt.Sprintf(" replicas=%d", *req.Replicas)
+	}
+	if req.ExpireAfter != nil {
+		detail += fmt.Sprintf(" expire-after=%v", time.Duration(*req.ExpireAfter))
 	}
 	if req.LeaderZone != nil {
 		detail += fmt.Sprintf(" leader-zone=%q", *req.LeaderZone)
@@ -40,6 +49,9 @@ func (s *Service) SetPolicy(ctx context.Context, req *seampb.SetPolicyRequest) (
 			}
 			if req.LeaderZone != nil {
 				p.LeaderZone = *req.LeaderZone
+			}
+			if req.ExpireAfter != nil {
+				p.ExpireAfter = *req.ExpireAfter
 			}
 		}), s.checkZone(req.GetLeaderZone())
 	})

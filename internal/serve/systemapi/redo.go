@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -39,9 +40,13 @@ func redo(c *system.Copy, e *seampb.AuditEntry) bool {
 	replicas, zone, _ := strings.Cut(strings.TrimPrefix(e.Detail, span.String()), " leader-zone=")
 	c.Policies = c.Policies.Edit(span, func(p *seampb.Policy) {
 		if e.Action == "policy drop" {
-			p.Replicas, p.LeaderZone = 0, ""
+			system.Clear(p)
 		}
 		_, _ = fmt.Sscanf(replicas, " replicas=%d", &p.Replicas) // what the entry does not name stays
+		if _, text, named := strings.Cut(replicas, " expire-after="); named {
+			after, _ := time.ParseDuration(text)
+			p.ExpireAfter = int64(after)
+		}
 		_, _ = fmt.Sscanf(zone, "%q", &p.LeaderZone)
 	})
 	return true

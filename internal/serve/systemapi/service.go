@@ -59,6 +59,8 @@ type Config struct {
 	Cluster Cluster
 	// Store fails unless the store is running, and in a cluster.
 	Store func() (Store, error)
+	// Version is the cluster's.
+	Version func() uint32
 	// These find the nodes that keep copies of its audit entries.
 	ClusterID func() string
 	Nodes     func() []*seampb.Address

@@ -3,9 +3,11 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/testing/releases"
@@ -47,13 +49,14 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.awaitWhole(), sleep(r.ctx, 2*time.Second))
 		}
 	}
+	refused := func() error { return r.tryNewGuards(client.ErrRefused) }
 	return inOrder(
 		func() error { return sleep(r.ctx, 3*time.Second) },
-		replace(nodes[0], later), replace(nodes[0], earlier),
-		replace(nodes[0], later), replace(nodes[1], later),
+		refused, replace(nodes[0], later), refused, replace(nodes[0], earlier),
+		replace(nodes[0], later), replace(nodes[1], later), refused,
 		func() error { harm(nodes[2]); return nil },
 		replace(nodes[2], later), replace(nodes[3], later),
-		func() error { return r.expectVersion(version.Newest - 1) },
+		func() error { return r.expectVersion(version.Newest - 1) }, refused,
 		replace(nodes[0], earlier),
 		func() error {
 			err := r.seam(r.ctx, nil, "upgrade")
@@ -66,9 +69,30 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return r.seam(r.ctx, nil, "upgrade")
 		},
 		func() error { return r.expectVersion(version.Newest) },
+		func() error { return r.tryNewGuards(client.ErrConditionFailed) },
 		func() error { return errors.Join(nodes[1].Stop(r.ctx), r.expectTooOld(nodes[1], earlier)) },
 		replace(nodes[1], later),
 	)
+}
+
+// tryNewGuards sends what only the new guards forbid. The previous release must not take it for a request that has none.
+func (r *run) tryNewGuards(want error) error {
+	c, key := r.goClients[0], []byte("~guarded")
+	for name, txn := range map[string]*client.Txn{
+		"a ceiling":      client.NewTxn().Add(key, 1, client.Ceiling(0)),
+		"a deadline":     client.NewTxn().Add(key, 1).IfCommitTime(client.Before(1)),
+		"a computed key": client.NewTxn().Add(key, 1).PutLine([]client.Field{client.Text("~line"), client.SequenceOf(key)}, nil).Put([]byte("~line0000000000000000001"), nil),
+	} {
+		var err error
+		_ = await(r.ctx, settleLimit, func(ctx context.Context) error {
+			_, err = c.Commit(ctx, txn)
+			return expect(!client.IsRetryable(err) && !errors.Is(err, client.ErrUnknownOutcome), "%v", err)
+		})
+		if !errors.Is(err, want) {
+			return fmt.Errorf("a transaction with %s got %v, and not %q", name, err, want)
+		}
+	}
+	return nil
 }
 
 // expectVersion requires it of every node, and a cluster that takes a write.

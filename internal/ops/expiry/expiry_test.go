@@ -1,0 +1,139 @@
+package expiry_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/ops/expiry"
+	"github.com/seamkv/seam/internal/testing/testcluster"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func start(t *testing.T, cfg testcluster.Config) (*testcluster.Cluster, *client.Client) {
+	t.Parallel()
+	cluster := testcluster.Start(t, cfg)
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true, Timeout: time.Minute})
+	must(t, err)
+	t.Cleanup(func() { c.Close() })
+	return cluster, c
+}
+
+func setExpiry(ctx context.Context, cluster *testcluster.Cluster, after time.Duration) error {
+	_, err := seampb.NewSystemClient(cluster.Conn(0)).SetPolicy(ctx, &seampb.SetPolicyRequest{
+		Nonce: 1 + rand.Uint64N(1<<60), Start: []byte("s/"), End: []byte("s0"), ExpireAfter: new(int64(after))})
+	return err
+}
+
+// Keys are written again at about the moment when they are due, and a node dies meanwhile.
+func TestKeysExpireAndNeverEarly(t *testing.T) {
+	const many, busy = 3000, 50
+	cluster, c := start(t, testcluster.Config{})
+	cluster.WaitHealthy()
+	ctx, began, txn := t.Context(), c.Now(), client.NewTxn().Put([]byte("s"), nil).Put([]byte("s0"), nil)
+	for i := range many {
+		txn.Put(fmt.Appendf(nil, "s/%04d", i), nil)
+	}
+	_, err := c.Commit(ctx, txn)
+	must(t, err)
+	must(t, c.Split(ctx, []byte("s/1000")))
+	must(t, setExpiry(ctx, cluster, time.Second))
+	var writers sync.WaitGroup
+	for i := range busy {
+		writers.Go(func() {
+			for range 3 {
+				time.Sleep(time.Second + rand.N(time.Second))
+				if _, err := c.Put(ctx, fmt.Appendf(nil, "s/%04d", i*many/busy), nil); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	cluster.Kill(1)
+	writers.Wait()
+	last, err := c.Put(ctx, []byte("s/last"), nil)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	live := map[string]int64{}
+	for batch, err := range c.Watch(ctx, nil, nil, client.WatchOptions{After: began - int64(time.Second)}) {
+		must(t, err)
+		for _, change := range batch.Changes {
+			key := string(change.Key)
+			if age := time.Duration(change.Modified - live[key]); !change.Deleted {
+				live[key] = change.Modified
+			} else if delete(live, key); age < time.Second || !strings.HasPrefix(key, "s/") {
+				t.Fatalf("%s was deleted at an age of %v", key, age)
+			}
+		}
+		if batch.Checkpoint > last.Timestamp && len(live) == 2 {
+			return
+		}
+	}
+}
+
+// The sweeper is paused after it has looked at the keys and the policy.
+func TestPausedSweeperDeletesNothingThatIsNoLongerDue(t *testing.T) {
+	for name, written := range map[string]bool{"a key is written": true, "its copy goes stale": false} {
+		t.Run(name, func(t *testing.T) {
+			_, c := start(t, testcluster.Config{Nodes: 1})
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			_, err := c.Commit(ctx, client.NewTxn().Put([]byte("a"), nil).Put([]byte("b"), nil))
+			must(t, err)
+			now, sweeps, paused := c.Now()+int64(time.Hour), 0, false
+			held := &system.Copy{Policies: system.Policies{{ExpireAfter: int64(time.Minute)}}, FreshUntil: now}
+			s := &expiry.Sweeper{Config: expiry.Config{Client: c, Logger: slog.New(slog.DiscardHandler)}}
+			s.Led = func(all keys.Span) []keys.Span {
+				sweeps++
+				return []keys.Span{all}
+			}
+			s.View = func() (*system.Copy, int64) {
+				if sweeps == 0 {
+					return held, now
+				} else if paused && (s.Expired.Load() > 0 || !written) {
+					stop()
+				} else if !paused && written {
+					_, err = c.Put(ctx, []byte("a"), nil)
+				} else if !paused {
+					held.FreshUntil = c.Now() - int64(time.Second)
+				}
+				paused = true
+				return held, now
+			}
+			s.Run(ctx)
+			must(t, err)
+			page, err := c.Scan(t.Context(), nil, nil)
+			if must(t, err); len(page.Items) != map[bool]int{true: 1, false: 2}[written] || string(page.Items[0].Key) != "a" {
+				t.Errorf("the keys left are %v", page.Items)
+			}
+		})
+	}
+}
+
+func TestExpiryIsRefusedIfItIsTooShortOrBeforeTheUpgrade(t *testing.T) {
+	cluster, _ := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMaxVersion = int64(version.Strict) }})
+	for after, want := range map[time.Duration]string{time.Hour: "seam upgrade", time.Millisecond: "a second", -time.Hour: "a second"} {
+		if err := setExpiry(t.Context(), cluster, after); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%v gave %v", after, err)
+		}
+	}
+}
