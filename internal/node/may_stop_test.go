@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/cli"
 )
 
@@ -43,6 +44,7 @@ func TestNodeMayStopOnlyOnceADeadFellowIsReplaced(t *testing.T) {
 func TestLostRangeHoldsUpNoBystander(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
+	s.settings.FirstReplicas = settings.Default().FirstReplicas
 	all := s.found(3)
 	if out, ok := all[0].seam("range", "split", "k"); !ok {
 		t.Fatal(out)

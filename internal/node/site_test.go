@@ -67,6 +67,7 @@ type machine struct {
 func newSite(t *testing.T) *site {
 	s := &site{t: t, host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)), port: 12000, settings: settings.Default()}
 	s.settings.NodeMemory = 128 << 20
+	s.settings.FirstReplicas = 3 // so that the first three machines stay the only voters, however many join
 	return s
 }
 
