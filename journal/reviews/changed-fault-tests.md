@@ -1888,6 +1888,7 @@ That looks like the known issue `dispute-behind-reboot`, but was not traced. To 
 | tests | what changed | why |
 | --- | --- | --- |
 | `TestCrashAtEveryFileOperation`, `TestFilesStayWithinMaxBytes` | Each body is now a function, which a new test also runs with copies. | The old ones still cover format 6. |
+| The scenario `corrupt` | It flips byte 5,000 of each log file's frames, and no longer of the file. | In format 7 that byte is on a shelf. Damage there loses nothing and is passed over, as it is in `SYNCED`. |
 | The mutant `every-log-marks` | It takes out the same call, under its new name. | |
 
 The other tests of marks, `TestFailedMarkAcknowledgesNothing` among them, are as they were, and so meet only frames with marks. `copy_test.go` has their counterparts for copies.
