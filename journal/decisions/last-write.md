@@ -46,7 +46,8 @@ Each sector of a shelf has a label with the frame's sequence, and a checksum tha
 | a sound sector of an earlier frame, inside the copy | ends the log there | The sync never ended, unless the disk lost the copy and also spoilt the frame. |
 | anything else | refuses the store | Zeros and bad checksums prove no tear. |
 
-A frame is still marked if it is its segment's first, is too large for a shelf, makes its file grow, or is in a log that may vote alone. So a disk that cannot keep up gets large frames, and no copies.
+A frame is still marked if it is its segment's first, is too large for a shelf, makes its file grow, or is in a log that may vote alone. So is every frame while the log takes more than `log.copy-rate`.
+That is 100 MiB a second, or 2.5 times the main job's rate. It spares bulk loads the copies, and can be lowered for a disk whose bandwidth is capped. No such disk was measured.
 The mark also follows once a second, and nobody waits for that. After a start the log goes on in a new segment, since a torn copy leaves no old sectors for another of its sequence.
 
 ## What it withstands

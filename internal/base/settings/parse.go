@@ -32,6 +32,7 @@ func (s *Settings) Definitions() []Definition {
 		{"range.check-every", "the mean time between consistency checks of a range's replicas", duration{&s.RangeCheckEvery, time.Second}},
 		{"log.max-entries", "log entries kept for a lagging follower; one further behind gets a snapshot", count{&s.LogMaxEntries, 1}},
 		{"log.max-bytes", "disk space for all of a node's Raft logs", size{&s.LogMaxBytes, 8 << 10}},
+		{"log.copy-rate", "up to this many bytes a second, a node's Raft log writes each entry twice and syncs once; above it, once and twice", size{&s.LogCopyRate, 0}},
 		{"history.keep", "how far back reads at a timestamp are served", duration{&s.HistoryKeep, time.Second}},
 		{"request.keep", "how long a write's request ID is remembered", duration{&s.RequestKeep, time.Second}},
 		{"request.max-bytes", "room for one key's request IDs; past it they are kept in other ranges, and cost a transaction each", size{&s.RequestMaxBytes, 1 << 10}},

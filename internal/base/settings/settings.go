@@ -16,6 +16,7 @@ type Settings struct {
 	RangeCheckEvery time.Duration // range.check-every
 	LogMaxEntries   int64         // log.max-entries
 	LogMaxBytes     int64         // log.max-bytes, for all of a store's logs
+	LogCopyRate     int64         // log.copy-rate, bytes a second
 	HistoryKeep     time.Duration // history.keep
 	RequestKeep     time.Duration // request.keep, for caller-supplied request IDs
 	RequestMaxBytes int64         // request.max-bytes
@@ -49,6 +50,7 @@ func Default() Settings {
 		RangeCheckEvery: time.Hour,
 		LogMaxEntries:   250_000, // about as large as the snapshot of a full range
 		LogMaxBytes:     4 << 30,
+		LogCopyRate:     100 << 20,
 		HistoryKeep:     2 * time.Minute,
 		RequestKeep:     24 * time.Hour,
 		RequestMaxBytes: 256 << 20,

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 )
 
 // A frame needs no mark if the same sync writes a copy of it (R21, journal/decisions/last-write.md). A segment
@@ -121,6 +122,8 @@ type copier struct {
 	// announced is the segment of the last frame, if that ends in copiedFiller and was written since Open.
 	announced *segment
 	sectors   []byte
+	// resting is set while copies would take too much of the disk's bandwidth.
+	resting atomic.Bool
 }
 
 // lay returns what to write to a shelf. The frame must end the tail.

@@ -180,6 +180,20 @@ func TestCopiedFrameTakesOneSync(t *testing.T) {
 	}
 }
 
+func TestBusyLogMakesNoCopiesUntilItIsCalm(t *testing.T) {
+	c := newCopying(t, 100, 9000)
+	c.opts.CopyRate = func() int64 { return 5000 }
+	var marked []bool
+	for range 12 {
+		must(t, c.Maintain())
+		add(t, c.Log, 1, 100)
+		marked = append(marked, c.mark.sequence == c.Sequence())
+	}
+	if !marked[0] || marked[11] {
+		t.Errorf("the frames were marked: %v", marked)
+	}
+}
+
 // Each page of the frame and of its copy is New, Old, a Mixture of both, or Garbled.
 func TestEveryStateOfACopiedWrite(t *testing.T) {
 	for _, history := range [][]int{{100, 100}, {100, 100, 100, 5000}, {100, 9000, upkeep, 3000, 100}, {100, unshelved, 3000}} {

@@ -157,7 +157,7 @@ func (l *Log) closeFrameLocked() (s *segment, copied bool) {
 	}
 	s = l.segmentFor(l.queued)
 	alone := l.opts.Alone != nil && l.opts.Alone()
-	announce := s.cleared && !s.grown && !alone
+	announce := s.cleared && !s.grown && !alone && !l.copier.resting.Load()
 	if announce {
 		copy(l.queued.bytes[len(l.queued.bytes)-len(copiedFiller):], copiedFiller)
 	} else if alone {

@@ -68,6 +68,8 @@ type Options struct {
 	// MayCopy, if it is set, reports whether new files may have format 7, in which a frame takes one sync (copy.go).
 	// Once it has said so, it is not asked again.
 	MayCopy func() bool
+	// CopyRate, if it is set, is the most that may have been written between two calls of Maintain, lately, for frames to get copies.
+	CopyRate func() int64
 	Logger  *slog.Logger
 	// Parity, if it is set, follows the segments, and makes up for one bad page in each (mend.go).
 	// Mended is told of each such page, which is written anew, and whether the next frame would have been
@@ -237,6 +239,7 @@ func (l *Log) Maintain() error {
 	l.maintainMu.Lock()
 	defer l.maintainMu.Unlock()
 	l.demand.observe(l.end.Load())
+	l.copier.resting.Store(l.opts.CopyRate != nil && l.demand.peak >= l.opts.CopyRate())
 	l.noteNeed()
 	if err := l.trail(); err != nil {
 		return err
