@@ -87,7 +87,7 @@ func (fs *FS) work() {
 		d := fs.queue[0]
 		fs.queue = fs.queue[1:]
 		fs.mu.Unlock()
-		d.shrink()
+		fs.shrink(d)
 		d.Close()
 		fs.mu.Lock()
 		fs.backlog -= d.size
@@ -95,15 +95,15 @@ func (fs *FS) work() {
 }
 
 // shrink leaves alone a file that anyone could still read. Each step is synced, or
-// the file system would gather them up again.
-func (d doomed) shrink() {
+// the file system would gather them up again. It stops once the room is needed, so that all the rest goes at once.
+func (fs *FS) shrink(d doomed) {
 	for !alone(d.File) {
-		if time.Since(d.since) > closeTimeout {
+		if time.Since(d.since) > closeTimeout || !fs.hasRoom(d.Name()) {
 			return
 		}
 		time.Sleep(closeTimeout / 100)
 	}
-	for size := d.size - stepBytes; size > 0 && d.Truncate(size) == nil && d.Sync() == nil; size -= stepBytes {
+	for size := d.size - stepBytes; size > 0 && fs.hasRoom(d.Name()) && d.Truncate(size) == nil && d.Sync() == nil; size -= stepBytes {
 		time.Sleep(rest)
 	}
 }

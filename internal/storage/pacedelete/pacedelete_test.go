@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 var content = bytes.Repeat([]byte("seam"), stepBytes)
@@ -73,8 +75,34 @@ func TestUnreachableFileShrinks(t *testing.T) {
 	if err := os.Remove(name); err != nil || runtime.GOOS != "linux" || !alone(file) {
 		t.Skip("this file system grants no leases")
 	}
-	doomed{file, int64(len(content)), time.Now()}.shrink()
+	withRoom(4 * maxBacklog).shrink(doomed{file, int64(len(content)), time.Now()})
 	if info, err := file.Stat(); err != nil || info.Size() != stepBytes {
 		t.Errorf("it is %v: %v", info, err)
+	}
+}
+
+type sized struct {
+	vfs.FS
+	free uint64
+}
+
+func withRoom(free uint64) *FS { return &FS{FS: sized{vfs.Default, free}} }
+
+func (s sized) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: s.free}, nil
+}
+
+// The disk has filled up since the file was queued. Space that is on its way back must not make it count as full.
+func TestQueuedFileGoesAtOnceWhenItsRoomIsNeeded(t *testing.T) {
+	t.Parallel()
+	name := create(t)
+	file, err := os.OpenFile(name, os.O_WRONLY, 0)
+	if err = errors.Join(err, os.Remove(name)); err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	withRoom(maxBacklog).shrink(doomed{file, int64(len(content)), time.Now()})
+	if info, err := file.Stat(); err != nil || info.Size() != int64(len(content)) {
+		t.Errorf("it was freed in steps: %v", err)
 	}
 }
