@@ -70,7 +70,7 @@ type Options struct {
 	MayCopy func() bool
 	// CopyRate, if it is set, is the most that may have been written between two calls of Maintain, lately, for frames to get copies.
 	CopyRate func() int64
-	Logger  *slog.Logger
+	Logger   *slog.Logger
 	// Parity, if it is set, follows the segments, and makes up for one bad page in each (mend.go).
 	// Mended is told of each such page, which is written anew, and whether the next frame would have been
 	// written to it too. Open needs both or neither.
