@@ -181,13 +181,10 @@ type Controller struct {
 	// changeIndex is the latest change proposed. One is in flight at a time.
 	changeIndex      uint64
 	changeProposedAt time.Duration
-	// splitWaitsSince is when a split first waited for a voter that still lacks the range, or 0.
-	splitWaitsSince time.Duration
 
 	moves       moves
 	transfer    transfer
-	search      splitSearch
-	splits      map[uint64]openSplit
+	Splitter    Splitter
 	negotiation negotiation
 	merging     merging
 	check       *consistencyCheck
@@ -205,11 +202,13 @@ type Controller struct {
 // New returns the controller of a term that begins now.
 func New(c Config) *Controller {
 	now := c.Clock.Now()
-	return &Controller{
+	ctl := &Controller{
 		env: c.Env, pacing: c.Pacing, host: c.Host, clock: c.Clock, replica: c.Range, meter: c.Meter,
 		group: c.Group, replicator: c.Replicator, elector: c.Elector, tally: c.Tally,
 		since: now, sources: map[uint64]*wire.Digest{}, moves: moves{settledAt: now + reconcileInterval/2, reserveAwayAt: now},
 	}
+	ctl.Splitter.ctl = ctl
+	return ctl
 }
 
 // Step takes a control message for a leader that is serving. Any leader may be told of a copy, or of sources.

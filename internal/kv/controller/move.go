@@ -40,8 +40,8 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		Settled:    ctl.state().Steady() && ctl.engagedTo() == 0 && now >= ctl.moves.settledAt,
 		Backlog:    max(ctl.host.SnapshotBacklog(), ctl.pacing.learners.note(now, ctl.desc().Id, ctl.state().FillingStore())),
 		Held:       ctl.host.Held(),
-		SplitWaits: ctl.splitKeyByHand() != nil || ctl.tooLarge() && !ctl.search.indivisible,
-		Bytes:      ctl.data().DataBytes(), Dying: ctl.dying(), Disputed: ctl.state().Disputed,
+		SplitWaits: ctl.Splitter.keyByHand() != nil || ctl.Splitter.tooLarge() && !ctl.Splitter.search.indivisible,
+		Bytes:      ctl.data().DataBytes(), Dying: ctl.Splitter.dying(), Disputed: ctl.state().Disputed,
 		MayDropEarly: ctl.mayDropEarly(), MayReserve: ctl.env.Versions.MayWrite(version.Four),
 	}
 	if len(desc.End) > 0 {
@@ -51,7 +51,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		facts.Align = ctl.negotiation.align
 	} else {
 		rested := ctl.moves.movedAt == 0 || now >= ctl.moves.movedAt+unsettledFor
-		facts.Heading, facts.Splitting = desc.Heading, rested && ctl.state().Steady() && ctl.dueToSplit()
+		facts.Heading, facts.Splitting = desc.Heading, rested && ctl.state().Steady() && ctl.Splitter.due()
 	}
 	for _, m := range desc.Members {
 		pace := ctl.env.Peers.Pace(m.Store)

@@ -109,7 +109,7 @@ func (ctl *Controller) askIn(d time.Duration) {
 func (ctl *Controller) paceTime() time.Time { return time.Unix(0, int64(ctl.clock.Now())) }
 
 func (ctl *Controller) terms(byHand bool) *wire.MergeTerms {
-	size := ctl.size()
+	size := ctl.Splitter.size()
 	return &wire.MergeTerms{
 		Route:     ctl.replica.Route(),
 		LiveBytes: size.Live, StoredBytes: size.Stored, DeletedBytes: size.Deleted, RecordBytes: size.Records, ByHand: byHand,

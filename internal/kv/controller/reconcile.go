@@ -86,7 +86,7 @@ func (ctl *Controller) reconcile() (idle bool) {
 	if !ctl.replicator.HasQuorum() || ctl.failIfRolledBack() {
 		return false
 	}
-	ctl.closeSplits()
+	ctl.Splitter.closeOpen()
 	if ctl.changing() || ctl.state().Frozen != nil {
 		return false
 	}
@@ -123,7 +123,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 		step = placement.Step{}
 	}
 	ctl.askPartiesForCopies()
-	splitWaits := state.LearnerStore() == 0 && state.Splittable() && ctl.splitAwaitsVoter()
+	splitWaits := state.LearnerStore() == 0 && state.Splittable() && ctl.Splitter.awaitsVoter()
 	if splitWaits {
 		ctl.ReconcileIn(retrySoon / 4)
 	}
@@ -135,13 +135,13 @@ func (ctl *Controller) beginChange() (idle bool) {
 			ctl.seekMerge() // which keeps a move that is for a merge on its course
 		}
 	case !step.Repair && ctl.yieldsToScans():
-	case step.Action == placement.AddLearner && ctl.SplitsFirst():
-		ctl.split()
+	case step.Action == placement.AddLearner && ctl.Splitter.GoesFirst():
+		ctl.Splitter.propose()
 	case (step.Repair || step.BeforeSplit) && ctl.takeStep(step):
 	case step.Repair && state.Reshaping(): // one split after another would keep it waiting
-	case step.BeforeSplit && ctl.splitCanWait():
+	case step.BeforeSplit && ctl.Splitter.canWait():
 		ctl.ReconcileIn(ctl.clock.Jitter(reconcileInterval / 4))
-	case !splitWaits && state.LearnerStore() == 0 && state.Splittable() && ctl.split():
+	case !splitWaits && state.LearnerStore() == 0 && state.Splittable() && ctl.Splitter.propose():
 	case !splitWaits && ctl.takeStep(step):
 	case !state.Disputed && ctl.raiseThresholds():
 	case ctl.checkConsistency():

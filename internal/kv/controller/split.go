@@ -21,6 +21,15 @@ const (
 	firstLook   = 2 * time.Millisecond
 )
 
+// A Splitter is the part of a Controller that says when and where its range splits, and sees each split through.
+type Splitter struct {
+	ctl    *Controller
+	search splitSearch
+	open   map[uint64]openSplit
+	// waitsSince is when a split first waited for a voter that still lacks the range, or 0.
+	waitsSince time.Duration
+}
+
 // splitSearch is the leader's search for the key that halves the range.
 type splitSearch struct {
 	running   bool
@@ -32,109 +41,109 @@ type splitSearch struct {
 	generation uint64
 }
 
-// WantsSplit reports whether a search should start.
-func (ctl *Controller) WantsSplit() bool {
-	s := &ctl.search
-	return ctl.tooLarge() && !s.running && s.found == nil && ctl.clock.Now() >= s.notBefore
+// WantsSearch reports whether a search should start.
+func (sp *Splitter) WantsSearch() bool {
+	s := &sp.search
+	return sp.tooLarge() && !s.running && s.found == nil && sp.ctl.clock.Now() >= s.notBefore
 }
 
-func (ctl *Controller) size() placement.Size {
-	d := ctl.data()
+func (sp *Splitter) size() placement.Size {
+	d := sp.ctl.data()
 	return placement.Size{Live: d.LiveBytes, Deleted: d.DeletedBytes, Stored: d.SnapshotBytes(), Records: d.NamedBytes + d.DatedBytes}
 }
 
 // dying counts a span delete that has yet to be measured as the end of everything.
-func (ctl *Controller) dying() bool {
-	return ctl.size().Dying(ctl.env.Settings()) || ctl.replica.SizeStale() && ctl.data().Tombstones.Len() > 0
+func (sp *Splitter) dying() bool {
+	return sp.size().Dying(sp.ctl.env.Settings()) || sp.ctl.replica.SizeStale() && sp.ctl.data().Tombstones.Len() > 0
 }
 
-func (ctl *Controller) tooMuchLive() bool {
-	return ctl.data().LiveBytes > ctl.env.Settings().RangeMaxBytes && !ctl.replica.SizeStale()
+func (sp *Splitter) tooMuchLive() bool {
+	return sp.ctl.data().LiveBytes > sp.ctl.env.Settings().RangeMaxBytes && !sp.ctl.replica.SizeStale()
 }
 
-func (ctl *Controller) tooLarge() bool {
-	return ctl.tooMuchLive() || ctl.overfull()
+func (sp *Splitter) tooLarge() bool {
+	return sp.tooMuchLive() || sp.overfull()
 }
 
 // overfull leaves out live data that a span delete may have taken.
-func (ctl *Controller) overfull() bool {
-	size := ctl.size()
-	if ctl.replica.SizeStale() {
+func (sp *Splitter) overfull() bool {
+	size := sp.size()
+	if sp.ctl.replica.SizeStale() {
 		size.Live = 0
 	}
-	return size.Overfull(ctl.env.Settings()) && !ctl.data().Divided
+	return size.Overfull(sp.ctl.env.Settings()) && !sp.ctl.data().Divided
 }
 
-// SplitsFirst reports whether the range is over the budget for snapshots, and can
+// GoesFirst reports whether the range is over the budget for snapshots, and can
 // soon be less so. No snapshot is sent meanwhile, and no learner added.
-func (ctl *Controller) SplitsFirst() bool {
-	return ctl.data().SnapshotBytes() > ctl.env.Settings().SnapshotBudget && !ctl.search.indivisible &&
-		ctl.replicator.HasQuorum() && ctl.state().LearnerStore() == 0 && ctl.state().Splittable() && ctl.state().Frozen == nil
+func (sp *Splitter) GoesFirst() bool {
+	return sp.ctl.data().SnapshotBytes() > sp.ctl.env.Settings().SnapshotBudget && !sp.search.indivisible &&
+		sp.ctl.replicator.HasQuorum() && sp.ctl.state().LearnerStore() == 0 && sp.ctl.state().Splittable() && sp.ctl.state().Frozen == nil
 }
 
-// dueToSplit reports whether the range is too large, or a caller wants it split.
-func (ctl *Controller) dueToSplit() bool {
-	return ctl.tooLarge() || ctl.splitKeyByHand() != nil
+// due reports whether the range is too large, or a caller wants it split.
+func (sp *Splitter) due() bool {
+	return sp.tooLarge() || sp.keyByHand() != nil
 }
 
-// splitCanWait reports whether the range may stay whole until it has moved.
-func (ctl *Controller) splitCanWait() bool {
-	return ctl.dueToSplit() && ctl.splitKeyByHand() == nil && ctl.mayGrow()
+// canWait reports whether the range may stay whole until it has moved.
+func (sp *Splitter) canWait() bool {
+	return sp.due() && sp.keyByHand() == nil && sp.mayGrow()
 }
 
 // mayGrow reports whether the range is small enough to put off a split.
-func (ctl *Controller) mayGrow() bool {
-	return ctl.data().LiveBytes < ctl.env.Settings().RangeMaxBytes+overgrowth &&
-		ctl.size().Records < placement.MaxLasting(ctl.env.Settings())+overgrowth &&
-		ctl.data().SnapshotBytes() < min(placement.MaxStored(ctl.env.Settings())+overgrowth, ctl.env.Settings().SnapshotBudget/4*3)
+func (sp *Splitter) mayGrow() bool {
+	return sp.ctl.data().LiveBytes < sp.ctl.env.Settings().RangeMaxBytes+overgrowth &&
+		sp.size().Records < placement.MaxLasting(sp.ctl.env.Settings())+overgrowth &&
+		sp.ctl.data().SnapshotBytes() < min(placement.MaxStored(sp.ctl.env.Settings())+overgrowth, sp.ctl.env.Settings().SnapshotBudget/4*3)
 }
 
-// split proposes a split, by hand, by size or by load, and reports whether one is under way.
-func (ctl *Controller) split() bool {
-	if !ctl.replica.HasRoomToSplit() && !ctl.SplitsFirst() { // a repair must not wait
+// propose proposes a split, by hand, by size or by load, and reports whether one is under way.
+func (sp *Splitter) propose() bool {
+	if !sp.ctl.replica.HasRoomToSplit() && !sp.GoesFirst() { // a repair must not wait
 		return false
 	}
-	s := &ctl.search
-	if s.generation != ctl.desc().Generation {
+	s := &sp.search
+	if s.generation != sp.ctl.desc().Generation {
 		s.found = nil
 	}
-	if ctl.WantsSplit() {
+	if sp.WantsSearch() {
 		s.running = true
-		ctl.replica.FindSplit(ctl.tooMuchLive, ctl.takeSearch)
+		sp.ctl.replica.FindSplit(sp.tooMuchLive, sp.takeSearch)
 	}
 	split := s.found
-	if key := ctl.splitKeyByHand(); key != nil {
-		split = &wire.Split{Key: key, LeftBytes: ctl.data().LiveBytes / 2}
+	if key := sp.keyByHand(); key != nil {
+		split = &wire.Split{Key: key, LeftBytes: sp.ctl.data().LiveBytes / 2}
 	} else if split == nil {
-		if key = ctl.meter.busyMedian(ctl.desc().Span()); key == nil {
+		if key = sp.ctl.meter.busyMedian(sp.ctl.desc().Span()); key == nil {
 			return s.running
 		}
-		split = &wire.Split{Key: key, LeftBytes: ctl.data().LiveBytes / 2}
+		split = &wire.Split{Key: key, LeftBytes: sp.ctl.data().LiveBytes / 2}
 	}
 	var ok bool
-	if split.Right, ok = ctl.host.NextRangeID(); ok {
-		ctl.propose(&wire.Change{Generation: ctl.desc().Generation, Split: split})
+	if split.Right, ok = sp.ctl.host.NextRangeID(); ok {
+		sp.ctl.propose(&wire.Change{Generation: sp.ctl.desc().Generation, Split: split})
 	} else {
-		ctl.ReconcileIn(retryAtOnce)
+		sp.ctl.ReconcileIn(retryAtOnce)
 	}
 	return true
 }
 
-func (ctl *Controller) takeSearch(found *wire.Split, generation uint64) {
-	s := &ctl.search
+func (sp *Splitter) takeSearch(found *wire.Split, generation uint64) {
+	s := &sp.search
 	if s.running = false; generation == 0 {
 		return
 	}
 	s.found, s.generation = found, generation
 	if s.indivisible = found == nil; s.indivisible {
-		s.notBefore = ctl.clock.Now() + searchAgain
+		s.notBefore = sp.ctl.clock.Now() + searchAgain
 	}
 }
 
-// splitKeyByHand returns the middle one of the keys that callers or policies are waiting
+// keyByHand returns the middle one of the keys that callers or policies are waiting
 // for, so that many splits of one range proceed as a tree.
-func (ctl *Controller) splitKeyByHand() []byte {
-	wanted := append(ctl.cuts(), ctl.replica.SplitsAsked()...)
+func (sp *Splitter) keyByHand() []byte {
+	wanted := append(sp.ctl.cuts(), sp.ctl.replica.SplitsAsked()...)
 	if len(wanted) == 0 {
 		return nil
 	}
@@ -148,30 +157,30 @@ type openSplit struct {
 	settling, closed bool
 }
 
-// closeSplits moves each open split along.
-func (ctl *Controller) closeSplits() {
-	now := ctl.clock.Now()
-	open := make(map[uint64]openSplit, len(ctl.state().Splits))
-	for _, s := range ctl.state().Splits {
-		split, known := ctl.splits[s.Right.Id]
+// closeOpen moves each open split along.
+func (sp *Splitter) closeOpen() {
+	now := sp.ctl.clock.Now()
+	open := make(map[uint64]openSplit, len(sp.ctl.state().Splits))
+	for _, s := range sp.ctl.state().Splits {
+		split, known := sp.open[s.Right.Id]
 		if !known {
 			split.since = now
 		}
 		switch {
 		case split.closed:
-		case ctl.standsAlone(s.Right):
-			_, split.closed = ctl.group.ProposeChange(&wire.Change{CloseSplit: s.Right.Id})
+		case sp.standsAlone(s.Right):
+			_, split.closed = sp.ctl.group.ProposeChange(&wire.Change{CloseSplit: s.Right.Id})
 		case !s.Settled && !split.settling && now-split.since >= settleAfter:
-			_, split.settling = ctl.group.ProposeChange(&wire.Change{SettleSplit: s.Right.Id})
+			_, split.settling = sp.ctl.group.ProposeChange(&wire.Change{SettleSplit: s.Right.Id})
 		}
 		if !split.closed {
-			ctl.ReconcileIn(min(max(now-split.since, firstLook), retrySoon))
+			sp.ctl.ReconcileIn(min(max(now-split.since, firstLook), retrySoon))
 		}
 		open[s.Right.Id] = split
 	}
-	ctl.splits = open
+	sp.open = open
 }
 
-func (ctl *Controller) standsAlone(right *seampb.Descriptor) bool {
-	return ctl.replica.HasCommitted(right.Id) || ctl.env.Superseded(right.Start, right.Generation) != nil
+func (sp *Splitter) standsAlone(right *seampb.Descriptor) bool {
+	return sp.ctl.replica.HasCommitted(right.Id) || sp.ctl.env.Superseded(right.Start, right.Generation) != nil
 }

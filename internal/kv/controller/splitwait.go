@@ -16,22 +16,22 @@ const (
 	splitRest, splitWaitAtRest = 4 * time.Minute, 600 * time.Millisecond
 )
 
-// splitAwaitsVoter reports whether a split is due, and is put off until a voter has the range.
-func (ctl *Controller) splitAwaitsVoter() bool {
-	canWait := ctl.dueToSplit() && ctl.mayGrow()
-	if !canWait && ctl.splitWaitsSince == 0 || !ctl.replicator.SnapshotIsDue() {
-		ctl.splitWaitsSince = 0
+// awaitsVoter reports whether a split is due, and is put off until a voter has the range.
+func (sp *Splitter) awaitsVoter() bool {
+	canWait := sp.due() && sp.mayGrow()
+	if !canWait && sp.waitsSince == 0 || !sp.ctl.replicator.SnapshotIsDue() {
+		sp.waitsSince = 0
 		return false
 	} else if !canWait { // a caller that asks again does not begin another wait
 		return false
 	}
-	now, byHand := ctl.clock.Now(), ctl.splitKeyByHand() != nil
-	ctl.splitWaitsSince = cmp.Or(ctl.splitWaitsSince, now)
-	switch waited := now - ctl.splitWaitsSince; {
-	case int64(now) < ctl.pacing.splitsRestUntil.Load():
+	now, byHand := sp.ctl.clock.Now(), sp.keyByHand() != nil
+	sp.waitsSince = cmp.Or(sp.waitsSince, now)
+	switch waited := now - sp.waitsSince; {
+	case int64(now) < sp.ctl.pacing.splitsRestUntil.Load():
 		return !byHand && waited < splitWaitAtRest
 	case waited >= splitWait, byHand && waited >= splitWaitByHand:
-		ctl.pacing.splitsRestUntil.Store(int64(now + splitRest))
+		sp.ctl.pacing.splitsRestUntil.Store(int64(now + splitRest))
 		return false
 	}
 	return true

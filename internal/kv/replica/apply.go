@@ -170,7 +170,7 @@ func (r *Replica) afterApply(before *lifecycle.View) {
 		r.requests.WatchLocks()
 	}
 	r.raft.Settle(changed)
-	if r.raft.Serving() && (changed || !before.Serving || r.leading.WantsSplit()) {
+	if r.raft.Serving() && (changed || !before.Serving || r.leading.Splitter.WantsSearch()) {
 		r.leading.ReconcileNow()
 	}
 }

@@ -80,7 +80,7 @@ func (o forRaft) ProposeWaiting()                { o.r.requests.ProposeWaiting()
 func (o forRaft) AdvanceTo(timestamp int64)      { o.r.requests.AdvanceTo(timestamp) }
 func (o forRaft) LogFloor() bool                 { return o.r.requests.LogFloor() }
 func (o forRaft) CollectIfObsolete()             { o.r.collectIfObsolete() }
-func (o forRaft) SplitsFirst() bool              { return o.r.leading.SplitsFirst() }
+func (o forRaft) SplitsFirst() bool              { return o.r.leading.Splitter.GoesFirst() }
 func (o forRaft) OfferSnapshot(store uint64)     { o.r.host.OfferSnapshot(o.r, store) }
 func (o forRaft) SnapshotSettled(installed bool) { o.r.leading.SnapshotSettled(installed) }
 
