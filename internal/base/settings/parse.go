@@ -24,12 +24,12 @@ func (d Definition) Value() string { return d.value.String() }
 // Definitions lists every setting, with its value in s.
 func (s *Settings) Definitions() []Definition {
 	return []Definition{
-		{"range.max-bytes", "a range with more live data than this splits", size{&s.RangeMaxBytes, 1 << 10}},
+		{"range.max-bytes", "a range with more live data than this splits; unless it is set, it doubles at 512, 1,024 and 2,048 ranges", size{&s.RangeMaxBytes, 1 << 10}},
 		{"range.min-bytes", "a cold range with less live data than this merges with a neighbor", size{&s.RangeMinBytes, 0}},
 		{"range.merge-after", "how long a range must have been small and cold, or split by hand, before it merges", duration{&s.RangeMergeAfter, 0}},
 		{"range.split-load", "a range with more small requests a second than this splits; each 4 KiB, or 16 keys of a scan, count as one more", count{&s.RangeSplitLoad, 1}},
 		{"range.cold-load", "a range that peaks below this many small requests a second is cold", count{&s.RangeColdLoad, 1}},
-		{"range.check-every", "the mean time between consistency checks of a range's replicas", duration{&s.RangeCheckEvery, time.Second}},
+		{"range.check-every", "the mean time between consistency checks of a range's replicas; it is longer if a node would read more than 16 MiB a second", duration{&s.RangeCheckEvery, time.Second}},
 		{"log.max-entries", "log entries kept for a lagging follower; one further behind gets a snapshot", count{&s.LogMaxEntries, 1}},
 		{"log.max-bytes", "disk space for all of a node's Raft logs", size{&s.LogMaxBytes, 8 << 10}},
 		{"log.copy-rate", "up to this many bytes a second, a node's Raft log writes each entry twice and syncs once; above it, once and twice", size{&s.LogCopyRate, 0}},
@@ -103,6 +103,7 @@ func (s *Settings) Set(name, text string) error {
 	if err := d.value.set(text); err != nil {
 		return fmt.Errorf("setting %s: %w", name, err)
 	}
+	s.rangeMaxSet = s.rangeMaxSet || name == "range.max-bytes" && s.RangeMaxBytes == usualRangeBytes
 	return nil
 }
 

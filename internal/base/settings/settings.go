@@ -33,6 +33,9 @@ type Settings struct {
 	BackupRate     int64 // backup.rate, bytes a second read by one node
 	TxnSpreadFrom  int64 // txn.spread-from, transactions in a batch; 0 is never, and 1 always
 
+	// rangeMaxSet is true once range.max-bytes has been set to its default. rangeGrown is for RangeLiveBytes.
+	rangeMaxSet bool
+	rangeGrown  int64
 	// given is what Given returns, joined so that Settings can be compared.
 	given string
 }
@@ -42,7 +45,7 @@ func Default() Settings {
 	return Settings{
 		Replicas:        3,
 		FirstReplicas:   5,
-		RangeMaxBytes:   64 << 20,
+		RangeMaxBytes:   usualRangeBytes,
 		RangeMinBytes:   256 << 10,
 		RangeMergeAfter: time.Minute,
 		RangeSplitLoad:  20_000,

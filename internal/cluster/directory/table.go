@@ -22,6 +22,7 @@ import (
 // it must not be changed.
 type Table struct {
 	index atomic.Pointer[keys.Map[*seampb.Route]] // replaced under mu
+	size  atomic.Int64
 
 	mu      sync.Mutex
 	entries map[*seampb.Route]*entry // the routes in the index
@@ -71,6 +72,7 @@ func (t *Table) forget() {
 	clear(t.voters.routes)
 	t.voters.listed = nil
 	t.bySeq.Clear(false)
+	t.size.Store(0)
 	t.index.Store(keys.NewMap[*seampb.Route]())
 }
 
@@ -149,12 +151,8 @@ func (t *Table) LearnAll(routes []*seampb.Route) {
 // Knows reports whether Learn would find nothing new in a route.
 func (t *Table) Knows(route *seampb.Route) bool { return holdsNothing(route) || !t.isNews(route) }
 
-// Len counts the routes.
-func (t *Table) Len() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.entries)
-}
+// Len counts the routes. It takes no lock.
+func (t *Table) Len() int { return int(t.size.Load()) }
 
 func holdsNothing(route *seampb.Route) bool {
 	return route.GetRange() == nil || route.Range.Span().Empty()
@@ -179,6 +177,7 @@ func (t *Table) enter(route *seampb.Route, old []piece) []piece {
 
 func (t *Table) publish(index *keys.Map[*seampb.Route]) {
 	t.index.Store(index)
+	t.size.Store(int64(len(t.entries)))
 	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil

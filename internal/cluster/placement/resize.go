@@ -68,18 +68,23 @@ type Size struct {
 // MaxStored is the most that a range should store. It leaves room for as much history
 // as live data, and a range may still double before its snapshot outgrows the budget.
 func MaxStored(s *settings.Settings) int64 {
-	return min(max(2*s.RangeMaxBytes, smallSnapshot), s.SnapshotBudget/2)
+	return min(max(2*s.RangeLiveBytes(), smallSnapshot), s.SnapshotBudget/2)
 }
 
 // MaxLasting is the most that a range should store that does not go with its history:
 // live data and the records of request IDs.
-func MaxLasting(s *settings.Settings) int64 { return min(2*s.RangeMaxBytes, MaxStored(s)) }
+func MaxLasting(s *settings.Settings) int64 {
+	return min(s.RangeMaxBytes+s.RangeLiveBytes(), MaxStored(s))
+}
+
+// MaxRecords is the most of that which should be records. It stays below what one key may have, however large ranges grow.
+func MaxRecords(s *settings.Settings) int64 { return min(2*s.RangeMaxBytes, MaxStored(s)) }
 
 func (z Size) lasting() int64 { return z.Live + z.Records }
 
 // Overfull reports whether a range should split for what it stores besides live data.
 func (z Size) Overfull(s *settings.Settings) bool {
-	return z.Stored > MaxStored(s) || z.Records > 0 && z.lasting() > MaxLasting(s)
+	return z.Stored > MaxStored(s) || z.Records > MaxRecords(s) || z.Records > 0 && z.lasting() > MaxLasting(s)
 }
 
 // Dying reports whether most of a range is deleted, and will soon be dropped. Such
@@ -95,7 +100,7 @@ func DeletedMoves(s *settings.Settings) int64 { return s.SnapshotBudget / 128 }
 // TooLarge says why two ranges are too large to merge, or "". The result must
 // have room to grow, or it would soon split again.
 func TooLarge(s *settings.Settings, left, right Size) string {
-	maxLive, maxLasting, maxStored := s.RangeMaxBytes, MaxLasting(s), MaxStored(s)
+	maxLive, maxLasting, maxStored := s.RangeLiveBytes(), MaxLasting(s), MaxStored(s)
 	if left.Live > 0 && right.Live > 0 {
 		maxLive = maxLive / 4 * 3
 	}
@@ -110,6 +115,8 @@ func TooLarge(s *settings.Settings, left, right Size) string {
 		return fmt.Sprintf("together they hold %d bytes, too near range.max-bytes", live)
 	case lasting > maxLasting:
 		return fmt.Sprintf("with their request records they hold %d bytes, and the limit is %d", lasting, maxLasting)
+	case left.Records+right.Records > MaxRecords(s):
+		return fmt.Sprintf("their request records take %d bytes, and the limit is %d", left.Records+right.Records, MaxRecords(s))
 	case stored > maxStored:
 		return fmt.Sprintf("with their history and request records they hold %d bytes, and the limit is %d", stored, maxStored)
 	}

@@ -17,11 +17,12 @@ import (
 // block, so a table that has rotted is found before it is needed.
 // rangestate/verdict.go has what follows a difference.
 const (
-	// The ranges that one store leads are checked at checkRate bytes a second, or as much faster
-	// as covers all its data in checkRound. Each counts as at least checkMinBytes.
-	checkRate     = 4 << 20
-	checkRound    = time.Hour
+	// The checks that one store begins read checkRate bytes a second at most, on all the voters together.
+	// So does a store, whatever its size, once leaders are spread. Each range counts as at least checkMinBytes.
+	checkRate     = 16 << 20
 	checkMinBytes = 128 << 10
+	// A replica has a second more to answer for each slowestDigest bytes.
+	slowestDigest = 8 << 20
 	// checkTimeout is how long the replicas have to answer, and tieTimeout how long the others have once two differ.
 	checkTimeout = time.Minute
 	tieTimeout   = 10 * time.Second
@@ -171,7 +172,8 @@ func (ctl *Controller) abandonCheck() {
 // together do not all fall due together.
 func (ctl *Controller) beginCheck() bool {
 	now, m := ctl.clock.Now(), ctl.meter
-	every := ctl.env.Settings().RangeCheckEvery
+	own, _ := ctl.env.Cluster().Store(ctl.env.Store)
+	every := checkEvery(ctl.env.Settings().RangeCheckEvery, own.Bytes)
 	if ctl.state().Disputed { // the last check may have lacked the voter that would end it
 		every = min(every, disputedCheckEvery)
 	}
@@ -187,8 +189,7 @@ func (ctl *Controller) beginCheck() bool {
 			return false
 		}
 	}
-	own, _ := ctl.env.Cluster().Store(ctl.env.Store)
-	cost := checkCost(ctl.data().LiveBytes+ctl.data().GarbageBytes, own.Bytes)
+	cost := checkCost(ctl.data().LiveBytes+ctl.data().GarbageBytes, len(voters))
 	if free := ctl.pacing.checkedUntil.Load(); int64(now) < free || !ctl.pacing.checkedUntil.CompareAndSwap(free, int64(now+cost)) {
 		return false
 	}
@@ -215,8 +216,9 @@ func (ctl *Controller) proposeCheck(urgent bool, timeout time.Duration) bool {
 	}
 	ctl.keptBy = nil
 	ctl.check = &consistencyCheck{
-		index: ctl.changeIndex, generation: ctl.desc().Generation, until: now + timeout, answers: map[uint64]*wire.Digest{},
-		urgent: urgent, second: ctl.sawDifference(),
+		index: ctl.changeIndex, generation: ctl.desc().Generation, until: now + timeout + time.Duration(ctl.data().SnapshotBytes()/slowestDigest)*time.Second,
+		answers: map[uint64]*wire.Digest{},
+		urgent:  urgent, second: ctl.sawDifference(),
 	}
 	return true
 }
@@ -231,9 +233,14 @@ func (ctl *Controller) checkAtOnce(store uint64) {
 }
 
 // checkCost is how long a range's check puts off its store's next.
-func checkCost(rangeBytes, storeBytes int64) time.Duration {
-	rate := max(checkRate, storeBytes/int64(checkRound/time.Second))
-	return time.Duration(max(rangeBytes, checkMinBytes) * int64(time.Millisecond) / (rate / 1000))
+func checkCost(rangeBytes int64, voters int) time.Duration {
+	return time.Duration(max(rangeBytes, checkMinBytes)*int64(voters)) * time.Microsecond / (checkRate / 1_000_000)
+}
+
+// checkEvery is range.check-every, or as much longer as keeps a store's checks within their rate, with a fifth of it to spare.
+// Ranges then take turns. If all were overdue, chance would leave some unchecked for long.
+func checkEvery(wanted time.Duration, storeBytes int64) time.Duration {
+	return max(wanted, time.Duration(storeBytes/(checkRate/5*4))*time.Second)
 }
 
 func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {

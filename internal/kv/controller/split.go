@@ -58,7 +58,7 @@ func (sp *Splitter) dying() bool {
 }
 
 func (sp *Splitter) tooMuchLive() bool {
-	return sp.ctl.data().LiveBytes > sp.ctl.env.Settings().RangeMaxBytes && !sp.ctl.replica.SizeStale()
+	return sp.ctl.data().LiveBytes > sp.ctl.env.Settings().RangeLiveBytes() && !sp.ctl.replica.SizeStale()
 }
 
 func (sp *Splitter) tooLarge() bool {
@@ -93,9 +93,9 @@ func (sp *Splitter) canWait() bool {
 
 // mayGrow reports whether the range is small enough to put off a split.
 func (sp *Splitter) mayGrow() bool {
-	return sp.ctl.data().LiveBytes < sp.ctl.env.Settings().RangeMaxBytes+overgrowth &&
-		sp.size().Records < placement.MaxLasting(sp.ctl.env.Settings())+overgrowth &&
-		sp.ctl.data().SnapshotBytes() < min(placement.MaxStored(sp.ctl.env.Settings())+overgrowth, sp.ctl.env.Settings().SnapshotBudget/4*3)
+	size, s := sp.size(), sp.ctl.env.Settings()
+	return size.Live < s.RangeLiveBytes()+overgrowth && size.Records < placement.MaxRecords(s)+overgrowth &&
+		size.Stored < min(placement.MaxStored(s)+overgrowth, s.SnapshotBudget/4*3)
 }
 
 // propose proposes a split, by hand, by size or by load, and reports whether one is under way.

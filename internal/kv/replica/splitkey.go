@@ -71,7 +71,7 @@ func (j *searchJob) halveLive() (*wire.Split, error) {
 func (j *searchJob) halveStored() (*wire.Split, error) {
 	key, err := j.StoredSplitKey(j.data.StoredBytes / 2)
 	leftBytes := j.data.LiveBytes / 2
-	if key == nil && err == nil && j.size().Records > placement.MaxLasting(j.settings) {
+	if key == nil && err == nil && j.size().Records > placement.MaxRecords(j.settings) {
 		key, leftBytes, err = j.besideOnlyKey()
 	}
 	if key == nil || err != nil {

@@ -51,6 +51,7 @@ type Env struct {
 	Floor     Floor
 
 	settings atomic.Pointer[settings.Settings]
+	ranges   atomic.Int64
 	space    atomic.Int32
 	leeway   leeway
 	drawnTo  uint64
@@ -69,7 +70,14 @@ type Counters struct {
 func (e *Env) Settings() *settings.Settings { return e.settings.Load() }
 
 // SetSettings puts settings in force. They must not be changed afterwards.
-func (e *Env) SetSettings(s *settings.Settings) { e.settings.Store(s) }
+func (e *Env) SetSettings(s *settings.Settings) { e.settings.Store(s.Among(int(e.ranges.Load()))) }
+
+// NoteRanges adapts the settings to the number of the cluster's ranges.
+func (e *Env) NoteRanges(n int) {
+	e.ranges.Store(int64(n))
+	old := e.Settings()
+	e.settings.CompareAndSwap(old, old.Among(n)) // or the next call does
+}
 
 // Control wraps a control message from this store.
 func (e *Env) Control(rangeID uint64, c *wire.Control) *wire.Message {
