@@ -32,8 +32,8 @@ const (
 	// It asks this often which ranges have merged, and who leads them.
 	feedRoutesEvery = 5 * time.Second
 	feedRetryAfter  = 200 * time.Millisecond
-	// So many idle ranges lengthen the interval as one read does. The stores share that work, so it counts only up to mostSkipped.
-	skippedPerRead, mostSkipped = 8, 10_000
+	// So many idle ranges lengthen the interval as one read does: on the store that has the most, and in all.
+	skippedOnOne, skippedInAll = 4, 64
 )
 
 // errNoRoomForFeed ends a feed in a node, so that those which hold memory do not wait for each other.
@@ -116,7 +116,7 @@ type follower struct {
 	cursor   *feed.Cursor
 	// through is the cursor's, for reports.
 	through atomic.Int64
-	// ranges is how many the last whole round has asked, and skipped how many it has found idle.
+	// ranges is how many the last whole round has asked, and skipped how many reads its idle ones count as.
 	ranges, skipped int
 	routesAt        time.Duration
 	// last is the round whose memory is counted until its batch has been taken.
@@ -207,7 +207,7 @@ func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, erro
 func (f *follower) next(ctx context.Context) (ChangeBatch, error) {
 	f.last.release()
 	f.last = nil
-	interval := feedInterval(f.ranges + min(f.skipped/skippedPerRead, mostSkipped))
+	interval := feedInterval(f.ranges + f.skipped)
 	due := (f.cursor.Through()/interval + 1) * interval
 	for f.c.estimate() < due && f.c.lifetime.Err() == nil {
 		if !sleep.For(ctx, time.Duration(min(due-f.c.estimate(), interval))) {
@@ -247,7 +247,7 @@ func (f *follower) round(ctx context.Context, latest int64, spread time.Duration
 		return ChangeBatch{}, err
 	}
 	if r.Span.Covers(f.span) {
-		f.ranges, f.skipped = asked, max(tally.Ranges-asked, 0)
+		f.ranges, f.skipped = asked, max(tally.Longest-asked, 0)/skippedOnOne+max(tally.Ranges-asked, 0)/skippedInAll
 	}
 	changes, checkpoint := r.End()
 	f.through.Store(f.cursor.Through())

@@ -81,8 +81,11 @@ func (c *Client) votersIn(ctx context.Context, span keys.Span) (stores []uint64)
 
 // firstRoutes asks a node only if the cache lacks some.
 func (c *Client) firstRoutes(ctx context.Context, span keys.Span, limit int) []*seampb.Route {
-	routes := c.routes.Span(span, limit)
-	if len(routes) < limit && len(c.routes.Gaps(span)) > 0 {
+	routes, covered := c.routes.Span(span, limit), span
+	if len(routes) == limit {
+		covered = span.Intersect(keys.Span{End: routes[limit-1].Range.End})
+	}
+	if len(c.routes.Gaps(covered)) > 0 {
 		c.checkRoutes(ctx, span, limit, false)
 		routes = c.routes.Span(span, limit)
 	}

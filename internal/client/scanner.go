@@ -73,6 +73,9 @@ func (s scanner) Walk(plan scan.Walk) error {
 func (s scanner) Routes(span keys.Span, limit int) []*seampb.Route {
 	return s.c.routes.Span(span, limit)
 }
+func (s scanner) Head(span keys.Span, limit int) []*seampb.Route {
+	return s.c.firstRoutes(s.ctx, span, limit)
+}
 func (s scanner) Tail(span keys.Span, ranges int) keys.Span { return s.c.tail(s.ctx, span, ranges) }
 
 func (s scanner) Now() int64     { return s.c.estimate() }

@@ -98,7 +98,7 @@ func (in *instance) sharedSpans() []keys.Span {
 // be silent. Every range must be doing without the store, that one too, so its peers have not met the same.
 func (in *instance) giveUpIfHalted() {
 	switch {
-	case in.store.Damaged() || !in.n.mayRebuildForNonsense() || in.store.Stats().Halted == 0:
+	case in.store.Damaged() || !in.n.mayRebuildForNonsense() || in.store.Halted() == 0:
 		in.haltedSince = time.Time{}
 	case in.haltedSince.IsZero():
 		in.haltedSince = time.Now()

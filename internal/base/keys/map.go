@@ -9,12 +9,12 @@ import (
 )
 
 // A leaf has at most leafSize pieces, and a branch at most branchSize children. A change copies a node or two on each level.
-const leafSize, branchSize = 64, 256
+const leafSize, branchSize = 64, 64
 
 // A Map is an immutable cut of the whole keyspace into pieces, each with a value.
 //
 // Every request looks up a key, at the client and at the store, and what that costs is cache misses. So the map is
-// a shallow tree, with each node's keys packed side by side. Two levels hold about 10,000 pieces, and three 2 million.
+// a shallow tree, with each node's keys packed side by side. Three levels hold about 100,000 pieces.
 type Map[V any] struct {
 	root   node[V]
 	height int // the levels of branches

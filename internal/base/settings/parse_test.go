@@ -72,7 +72,7 @@ func FuzzParse(f *testing.F) {
 			written = append(written, d.Name+"="+d.Value())
 		}
 		again, err := Parse(written)
-		if again.given = s.given; err != nil || again != s {
+		if again.given, again.rangeMaxSet = s.given, s.rangeMaxSet; err != nil || again != s {
 			t.Fatalf("%q was read back as %+v, %v", written, again, err)
 		}
 	})

@@ -30,9 +30,9 @@ type Tally struct {
 	heard     []uint64
 	stretches map[name]*stretch
 	settled   []*stretch
-	// Ranges counts those of the stretches that were described.
-	Ranges     int
-	Thresholds Thresholds
+	// Ranges counts those of the stretches that were described, and Longest is the most that one answer had.
+	Ranges, Longest int
+	Thresholds      Thresholds
 }
 
 // Thresholds are the latest of the answers'.
@@ -63,7 +63,10 @@ func (t *Tally) Take(answer *seampb.Idle) {
 	}
 	t.heard = append(t.heard, answer.Store)
 	t.Thresholds = Thresholds{max(t.Thresholds.Request, answer.RequestThreshold), max(t.Thresholds.Call, answer.CallThreshold)}
+	described := 0
 	for _, said := range answer.Stretches {
+		described += int(said.Ranges)
+		t.Longest = max(t.Longest, described)
 		s := t.stretches[name{said.Digest, said.Ranges}]
 		if s == nil {
 			s = &stretch{Span: keys.Span{Start: said.Start, End: said.End}, ranges: said.Ranges}

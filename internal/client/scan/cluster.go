@@ -36,6 +36,8 @@ type Cluster interface {
 	Walk(Walk) error
 	// Routes returns the first cached routes of a span, which are only hints.
 	Routes(span keys.Span, limit int) []*seampb.Route
+	// Head is Routes, but may ask a node for those that the cache lacks.
+	Head(span keys.Span, limit int) []*seampb.Route
 	// Tail returns the part of a span that seems to be in its last so many ranges. It is never empty.
 	Tail(span keys.Span, ranges int) keys.Span
 	// Wide reports whether a span seems to have so many leaders that a node should seal it for the caller.

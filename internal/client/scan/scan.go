@@ -131,9 +131,11 @@ func (s *Scan) pickAndRead(first bool) error {
 
 // first returns the part of the span that an attempt at so many ranges reads.
 func (s *Scan) first(ranges int) keys.Span {
-	if s.Partial && s.Reverse {
+	if !s.Partial {
+		return s.Span
+	} else if s.Reverse {
 		return s.Cluster.Tail(s.Span, ranges)
-	} else if routes := s.Cluster.Routes(s.Span, ranges); s.Partial && len(routes) == ranges {
+	} else if routes := s.Cluster.Head(s.Span, ranges); len(routes) == ranges {
 		return s.Span.Intersect(keys.Span{End: routes[ranges-1].Range.End})
 	}
 	return s.Span

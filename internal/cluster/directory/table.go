@@ -106,48 +106,6 @@ func (t *Table) Learn(route *seampb.Route) bool {
 	return true
 }
 
-// rebuildShare is the part of the table from which routes are sooner merged with all of it than learned one by one.
-const rebuildShare = 8
-
-// LearnAll is Learn for many routes, in any order. It uses the list as scratch.
-func (t *Table) LearnAll(routes []*seampb.Route) {
-	routes = slices.DeleteFunc(routes, holdsNothing)
-	if len(routes)*rebuildShare <= t.Len() {
-		for _, route := range routes {
-			t.Learn(route)
-		}
-		return
-	}
-	sorted := make([]piece, len(routes))
-	for i, route := range routes {
-		sorted[i] = piece{Span: route.Range.Span(), Value: route}
-	}
-	slices.SortFunc(sorted, func(a, b piece) int { return bytes.Compare(a.Start, b.Start) })
-
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	seq, rest := t.seq, slices.AppendSeq(make([]piece, 0, len(t.entries)+1), t.index.Load().Overlapping(keys.Span{}))
-	merged := append(make([]piece, 0, len(rest)+len(routes)), rest[0])
-	rest = rest[1:]
-	for _, news := range sorted {
-		for len(rest) > 0 && keys.Before(rest[0].Start, news.End) {
-			merged, rest = append(merged, rest[0]), rest[1:]
-		}
-		from, to := len(merged)-1, len(merged)
-		for ; bytes.Compare(merged[from].Start, news.Start) > 0; from-- {
-			if !keys.Before(merged[from].Start, news.End) {
-				to = from
-			}
-		}
-		if old := merged[from:to]; !t.isForeign(news.Value) && slices.ContainsFunc(old, func(p piece) bool { return yields(p, news.Value) }) {
-			merged = slices.Replace(merged, from, to, t.enter(news.Value, old)...)
-		}
-	}
-	if t.seq != seq {
-		t.publish(keys.MapOf(append(merged, rest...)))
-	}
-}
-
 // Knows reports whether Learn would find nothing new in a route.
 func (t *Table) Knows(route *seampb.Route) bool { return holdsNothing(route) || !t.isNews(route) }
 

@@ -80,6 +80,12 @@ func TestAgainstModel(t *testing.T) {
 					follower.Learn(r)
 				}
 			}
+			bulk, cut := New(), rnd.IntN(len(told))
+			bulk.LearnAll(slices.Clone(told[:cut]))
+			bulk.LearnAll(slices.Clone(told[cut:]))
+			if got := bulk.Span(keys.Span{}, 0); !slices.Equal(got, table.Span(keys.Span{}, 0)) || bulk.Len() != len(got) {
+				t.Fatalf("seed %d: LearnAll has made %v, and counts %d", seed, got, bulk.Len())
+			}
 			want, previous := []*seampb.Route{newest("")}, ""
 			for _, letter := range letters {
 				key := string(letter)
@@ -94,6 +100,11 @@ func TestAgainstModel(t *testing.T) {
 				}
 			}
 			want = slices.DeleteFunc(want, func(r *seampb.Route) bool { return r == nil })
+			for _, letter := range letters {
+				if key := string(letter); bulk.Lookup([]byte(key)) != newest(key) {
+					t.Fatalf("seed %d: after LearnAll, Lookup(%q) is not %v", seed, key, newest(key))
+				}
+			}
 			if got := table.Span(keys.Span{}, 0); !slices.Equal(got, want) {
 				t.Fatalf("seed %d: Span = %v, want %v", seed, got, want)
 			}
@@ -239,5 +250,20 @@ func TestVoterSetsBesideLeaveOutOnlyWhatIsKnown(t *testing.T) {
 	}
 	if len(told) > 60 {
 		t.Errorf("three sets differ, and %d were listed", len(told))
+	}
+}
+
+func TestRoutesAreSortedWhateverTheirKeysShare(t *testing.T) {
+	rnd := rand.New(rand.NewPCG(1, 2))
+	routes := make([]*seampb.Route, 5000)
+	for i := range routes {
+		start := make([]byte, rnd.IntN(30))
+		for j := range start {
+			start[j] = byte(rnd.IntN(12) / 11)
+		}
+		routes[i] = route(string(start), "", 1, 1, 0)
+	}
+	if !slices.IsSortedFunc(inKeyOrder(routes), func(a, b sortedRoute) int { return slices.Compare(a.route.Range.Start, b.route.Range.Start) }) {
+		t.Error("they are out of order")
 	}
 }

@@ -49,12 +49,15 @@ func (ctl *Controller) Tick() {
 	ctl.clock.WakeAt(ctl.reconcileAt)
 }
 
+// restlessShare keeps the looks at idle ranges to a few percent of a processor, even while the cluster is not calm.
+const restlessShare = 50 * time.Microsecond
+
 // QuietFor is how long a range that needs nothing is left alone. It grows with the store's
 // replicas, so that an idle store's cost does not; but only while the cluster is calm, and
 // Unquiesce ends it when that is no longer so.
 func (p *Pacing) QuietFor(cluster *placement.Cluster, host Host) time.Duration {
 	if !cluster.Calm() {
-		return reconcileInterval
+		return max(reconcileInterval, time.Duration(host.Held())*restlessShare)
 	}
 	return min(max(time.Duration(host.Held())*p.reconcileShare, reconcileInterval), longestQuiet)
 }

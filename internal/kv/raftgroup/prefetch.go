@@ -50,3 +50,6 @@ func (l *Log) PrefetchCommit(depth int) {
 
 // PrefetchWait fetches what Wait reads. It may be called from anywhere.
 func (t *Tally) PrefetchWait() { prefetch.Value(&t.awaited) }
+
+// PrefetchEnd fetches what End reads. It may be called from anywhere.
+func (l *Log) PrefetchEnd() { prefetch.Value(&l.endIndex) }

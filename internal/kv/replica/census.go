@@ -13,7 +13,7 @@ import (
 // counted is a replica's part of what its store counts of all its ranges' voters.
 type counted struct {
 	// These are set while it counts in Env's of the same names.
-	outrun, alone, unrecorded, restoring bool
+	outrun, alone, unrecorded, restoring, halted bool
 	// fellows is its part of Env.fellows, or nil.
 	fellows *quorum.Config
 }
@@ -24,10 +24,14 @@ func (c *counted) update(env *Env, v *lifecycle.View) {
 	c.countAlone(env, v)
 	recount(&env.unrecorded, &c.unrecorded, v.Unrecorded && v.State != lifecycle.Cleared) // until then a restart would bring it back
 	recount(&env.restoring, &c.restoring, v.State < lifecycle.Destroyed && v.RangeState.Restoring())
+	recount(&env.halted, &c.halted, v.State < lifecycle.Destroyed && v.Halted != "")
 }
 
 // Unrecorded counts the voters that have yet to apply the record of the store's incarnation (R19).
 func (e *Env) Unrecorded() int { return int(e.unrecorded.Load()) }
+
+// Halted counts the replicas that have met an entry which they cannot apply.
+func (e *Env) Halted() int { return int(e.halted.Load()) }
 
 // Restoring counts the replicas that refuse applications, because of a restore.
 func (e *Env) Restoring() int { return int(e.restoring.Load()) }

@@ -24,8 +24,8 @@ type Env struct {
 	outrun atomic.Int64
 	// fellows counts the incarnations that the replicas have recorded for other voters.
 	fellows fellows
-	// These are as Unrecorded and Restoring return them.
-	unrecorded, restoring atomic.Int64
+	// These are as Unrecorded, Restoring and Halted return them.
+	unrecorded, restoring, halted atomic.Int64
 	// alone counts the replicas that are, or are about to be, their ranges' only voters.
 	alone atomic.Int64
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
@@ -20,8 +22,10 @@ type Row struct {
 
 // Row may be called from anywhere, once every worker has seen the floor. It reports false if the replica's word does not count.
 func (r *Replica) Row(since int64) (Row, bool) {
-	_, last := r.raft.Log().End() // first, so that a view which has applied it has all that was proposed below the floor
-	v := r.View()
+	v, last := r.View(), uint64(0)
+	if v.Serving { // a view that has applied this much has all that was proposed below the floor
+		_, last = r.raft.Log().End()
+	}
 	term, takesPart := r.raft.Log().Promised()
 	if !takesPart || v.Roll.Voters == 0 || !v.Trusted || v.State != lifecycle.Live && v.State != lifecycle.Frozen {
 		return Row{}, false
@@ -45,7 +49,7 @@ func rollOf(state rangestate.State, store uint64) (roll lifecycle.Roll) {
 	if m := d.OnStore(store); m == nil || m.Learner || d.Joint() {
 		return roll
 	}
-	roll = lifecycle.Roll{Digest: mix(mix(0, d.Id), d.Generation), Open: !state.Restoring() && !state.Stopped() && state.Legacy == nil}
+	roll = lifecycle.Roll{Digest: mix(mix(0, d.Id), d.Generation), Start: xxhash.Sum64(d.Start), End: xxhash.Sum64(d.End), Open: !state.Restoring() && !state.Stopped() && state.Legacy == nil}
 	for _, m := range d.Members {
 		if !m.Learner {
 			roll.Digest, roll.Voters = mix(roll.Digest, state.IncarnationOf(m.Replica)), roll.Voters+mix(0, m.Store)

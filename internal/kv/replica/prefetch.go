@@ -79,10 +79,14 @@ func (r *Replica) PrefetchForRow(depth int) {
 		prefetch.Value(&r.gate)
 		r.raft.PrefetchShared()
 	case 1:
-		prefetch.Value(r.View())
+		v := r.View()
+		prefetch.Value(&v.Serving)
+		prefetch.Value(&v.Roll)
 	case 2:
-		prefetch.Slice(r.View().Span.Start)
-		prefetch.Slice(r.View().Span.End)
+		if v := r.View(); v.Serving {
+			prefetch.Value(v)
+			r.raft.Log().PrefetchEnd()
+		}
 	}
 }
 

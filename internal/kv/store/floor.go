@@ -7,7 +7,6 @@ package store
 //	3. It describes its replicas, in stretches. Package client/idle says what the answers of a majority prove.
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
+	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/raftlog"
 )
@@ -166,19 +166,19 @@ func (k *floorKeeper) describe(span keys.Span, since int64) *seampb.Idle {
 type stretcher struct {
 	*seampb.Idle
 	bytes int
-	// open is the last stretch, or nil, and voters is its rows' lifecycle.Roll.Voters.
-	open   *seampb.Stretch
-	voters uint64
+	// open is the last stretch, or nil, and last is the view of its last row.
+	open *seampb.Stretch
+	last *lifecycle.View
 }
 
 func (s *stretcher) add(row replica.Row) {
 	v := row.View
-	if s.open == nil || row.BeginsStretch(stretchRanges) || v.Roll.Voters != s.voters || len(v.Span.Start) == 0 || !bytes.Equal(s.open.End, v.Span.Start) {
+	if s.open == nil || row.BeginsStretch(stretchRanges) || v.Roll.Voters != s.last.Roll.Voters || v.Roll.Start != s.last.Roll.End {
 		s.end()
-		s.open, s.voters = &seampb.Stretch{Start: v.Span.Start, Voters: v.RangeState.Range.Voters()}, v.Roll.Voters
+		s.open = &seampb.Stretch{Start: v.Span.Start, Voters: v.RangeState.Range.Voters()}
 	}
 	o := s.open
-	o.End, o.Digest, o.Ranges = v.Span.End, o.Digest+row.Digest, o.Ranges+1
+	s.last, o.Digest, o.Ranges = v, o.Digest+row.Digest, o.Ranges+1
 	if !row.Leads {
 		return
 	} else if o.Led++; !row.Idle {
@@ -196,6 +196,7 @@ func (s *stretcher) end() {
 	if o == nil {
 		return
 	}
+	o.End = s.last.Span.End
 	if busy := len(o.Busy) / 2; busy > stretchRanges/8 && 4*busy > 3*int(o.Led) { // to list them would cost more than it saves
 		o.Busy = [][]byte{o.Busy[0], o.Busy[len(o.Busy)-1]}
 	}

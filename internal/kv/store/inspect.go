@@ -192,9 +192,6 @@ func (s *Store) Stats() Stats {
 		} else if v.RangeState.GetDisputed() {
 			stats.Disputed++
 		}
-		if v.Halted != "" {
-			stats.Halted++
-		}
 		if len(r.Raft().Tally().Wait().Stores) > 0 {
 			stats.Waiting++
 		}
@@ -204,7 +201,7 @@ func (s *Store) Stats() Stats {
 		}
 		stats.countPolicy(v.RangeState.GetRange(), v.Leader == s.env.Store)
 	}
-	stats.Unrecorded, stats.Closed = s.Unrecorded(), s.Restoring()
+	stats.Unrecorded, stats.Closed, stats.Halted = s.Unrecorded(), s.Restoring(), s.Halted()
 	return stats
 }
 
@@ -226,6 +223,9 @@ func (stats *Stats) countPolicy(d *seampb.Descriptor, leads bool) {
 
 // Unrecorded is that of Stats.
 func (s *Store) Unrecorded() int { return max(s.env.Unrecorded(), s.unrecorded.count(s.recordedAt)) }
+
+// Halted is that of Stats.
+func (s *Store) Halted() int { return s.env.Halted() }
 
 // Restoring is Stats.Closed.
 func (s *Store) Restoring() int { return s.env.Restoring() }

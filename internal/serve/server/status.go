@@ -63,6 +63,10 @@ const (
 	freeRanges, judgmentPerRange = 10_000, 100 * time.Microsecond
 )
 
+func restAfterJudging(status *seampb.StatusResponse) time.Duration {
+	return (time.Duration(status.Ranges) - freeRanges) * judgmentPerRange
+}
+
 type judgment struct {
 	mu     sync.Mutex
 	until  time.Time
@@ -79,7 +83,7 @@ func (s *Server) RecentStatus(ctx context.Context) (*seampb.StatusResponse, erro
 		if err != nil {
 			return nil, err
 		}
-		j.latest, j.until = status, now.Add(max(time.Duration(len(status.Nodes)-freeStores)*judgmentPerStore, (time.Duration(status.Ranges)-freeRanges)*judgmentPerRange))
+		j.latest, j.until = status, now.Add(max(time.Duration(len(status.Nodes)-freeStores)*judgmentPerStore, restAfterJudging(status)))
 	}
 	return j.latest, nil
 }
@@ -150,8 +154,9 @@ func (s *Server) serving(members *membership.Membership, self uint64, fellows []
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if began := time.Now(); began.After(r.until) {
-		r.why = health.Useless(s.judge(view), self)
-		r.until = began.Add(min(100*time.Since(began), time.Second)) // so it takes a hundredth of a processor
+		judged := s.judge(view)
+		r.why = health.Useless(judged, self)
+		r.until = began.Add(max(min(100*time.Since(began), time.Second), restAfterJudging(judged))) // so it takes little of a processor
 	}
 	if r.why != "" {
 		return status.Error(codes.Unavailable, r.why)

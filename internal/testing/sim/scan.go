@@ -200,6 +200,7 @@ func (s *scanner) Pause(d time.Duration) error {
 func (s *scanner) Routes(span keys.Span, limit int) []*seampb.Route {
 	return s.c.clients.routes.Span(span, limit)
 }
+func (s *scanner) Head(span keys.Span, limit int) []*seampb.Route { return s.Routes(span, limit) }
 func (s *scanner) Tail(span keys.Span, ranges int) keys.Span {
 	tail, _ := s.c.clients.routes.Tail(span, ranges)
 	return tail

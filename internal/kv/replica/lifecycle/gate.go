@@ -82,6 +82,8 @@ type View struct {
 type Roll struct {
 	// Digest is of the range's ID, its generation and its voters' recorded incarnations, and Voters of their stores.
 	Digest, Voters uint64
+	// Start and End are hashes of its bounds, which are sooner compared than fetched.
+	Start, End uint64
 	// Open is set if nothing in the state keeps readers out.
 	Open bool
 }
