@@ -49,8 +49,9 @@ func (ctl *Controller) Tick() {
 	ctl.clock.WakeAt(ctl.reconcileAt)
 }
 
-// restlessShare keeps the looks at idle ranges to a few percent of a processor, even while the cluster is not calm.
-const restlessShare = 50 * time.Microsecond
+// However many replicas a store has, each lengthens the quiet by calmShare, or by restlessShare while the cluster
+// is not calm. The looks at idle ranges then take about one percent of a processor, or ten.
+const calmShare, restlessShare = 500 * time.Microsecond, 50 * time.Microsecond
 
 // QuietFor is how long a range that needs nothing is left alone. It grows with the store's
 // replicas, so that an idle store's cost does not; but only while the cluster is calm, and
@@ -59,7 +60,8 @@ func (p *Pacing) QuietFor(cluster *placement.Cluster, host Host) time.Duration {
 	if !cluster.Calm() {
 		return max(reconcileInterval, time.Duration(host.Held())*restlessShare)
 	}
-	return min(max(time.Duration(host.Held())*p.reconcileShare, reconcileInterval), longestQuiet)
+	held := time.Duration(host.Held())
+	return min(max(held*p.reconcileShare, reconcileInterval), max(longestQuiet, held*calmShare))
 }
 
 // Unquiesce has an idle range reconciled soon.
