@@ -243,6 +243,7 @@ func (in *instance) saveParity() {
 
 func (in *instance) facts() *membership.Facts {
 	stats := in.census.get(in.store)
+	allowBookkeeping(stats.Replicas, in.n.directory.Len())
 	usage := &membership.Usage{
 		Replicas: uint32(stats.Replicas), Leaders: uint32(stats.Leaders),
 		ReplicasOfFive: uint32(stats.ReplicasOfFive), LeadersOfFive: uint32(stats.LeadersOfFive), ZonedLeaders: uint32(stats.ZonedLeaders),

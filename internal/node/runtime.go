@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/base/gcpace"
 	"github.com/seamkv/seam/internal/base/memory"
@@ -17,6 +18,19 @@ var cores = runtime.GOMAXPROCS(0)
 
 // A node with fewer than enoughCores gets spare processors. A larger one is quicker without (journal/decisions/fewer-writes.md).
 const enoughCores, spareProcessors = 4, 2
+
+// heapLimit is the one that TuneRuntime has set, or 0.
+var heapLimit atomic.Int64
+
+// These are the heap that a replica and a route take, with half as much again for garbage. The first freeBookkeeping are within node.memory.
+const replicaBytes, routeBytes, freeBookkeeping = 9 << 10, 1200, 64 << 20
+
+// allowBookkeeping puts the ranges' memory on top of the limit. No collection can free it, and they would take all the processors to try.
+func allowBookkeeping(replicas, routes int) {
+	if limit := heapLimit.Load(); limit != 0 {
+		debug.SetMemoryLimit(limit + max(int64(replicas)*replicaBytes+int64(routes)*routeBytes-freeBookkeeping, 0))
+	}
+}
 
 // TuneRuntime fits Go's scheduler and garbage collector to a node; see
 // journal/decisions/tail-latency.md. It affects the whole process, so only a process that is
@@ -37,6 +51,7 @@ func TuneRuntime(s settings.Settings) {
 	limit := memory.HeapLimit(s.NodeMemory, info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
+		heapLimit.Store(limit)
 	}
 	go gcpace.Run(context.Background(), uint64(limit/3*2))
 }

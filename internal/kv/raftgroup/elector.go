@@ -17,6 +17,8 @@ type Elector struct {
 	ballots ballots
 	// unsyncedSteps counts the steps of elections that wait for the log.
 	unsyncedSteps int
+	// rush lengthens its waits, from a start among very many replicas until it has had a leader and been recorded.
+	rush time.Duration
 
 	log    *Log
 	config *Config
@@ -59,6 +61,9 @@ func (e *Elector) follow(term, lead uint64) {
 
 // takeRole follows a change of term or leader, and ends any campaign.
 func (e *Elector) takeRole(lead uint64) {
+	if e.lead != 0 && e.config.recorded() {
+		e.rush = 0
+	}
 	e.lead, e.ballots = lead, ballots{}
 	if lead == 0 {
 		e.campaignAt = max(e.campaignAt, e.clock.Now()+e.campaignBackoff())

@@ -30,6 +30,10 @@ const (
 	maxBackoffShift = 4
 	// timeWithin is how long awaitsTime waits.
 	timeWithin = 3 * time.Second
+
+	// A store that starts has about rushPerReplica of work for each replica, and so have its peers. Beyond unhurriedReplicas, questions
+	// that were repeated sooner than that would crowd out the answers (journal/decisions/a-million-ranges.md).
+	unhurriedReplicas, rushPerReplica = 10_000, 100 * time.Microsecond
 )
 
 type election struct {
@@ -83,7 +87,7 @@ func (e *Elector) peerChanged(c peers.Change, member bool) bool {
 
 func (e *Elector) trustsLeader() bool {
 	store := e.config.storeOf(e.lead)
-	unanswered := e.probedAt != 0 && e.clock.Due(e.probedAt+probeTimeout+e.env.Peers.Slack(store))
+	unanswered := e.probedAt != 0 && e.clock.Due(e.probedAt+probeTimeout+e.rushUntilRecorded()+e.env.Peers.Slack(store))
 	return store != 0 && !unanswered && e.env.Peers.Health(store) != peers.Silent && !e.tally.tooSickToLead(store)
 }
 
@@ -91,7 +95,7 @@ func (e *Elector) watchLeader() {
 	if e.tally.sickPeer(e.config.storeOf(e.lead)) {
 		e.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better
 	}
-	probeAt := e.heardAt + commitOverdue
+	probeAt := e.heardAt + commitOverdue + e.rushUntilRecorded()
 	if e.log.lastIndex() <= e.log.meta.Commit && e.config.recorded() {
 		probeAt = (e.heardAt + max(idleProbeInterval, idleProbeQuiets*e.owner.QuietFor())).Truncate(idleProbeGrid)
 	}
@@ -113,11 +117,18 @@ func (e *Elector) ProbeLeader() {
 	if e.probedAt == 0 {
 		e.probedAt = now
 	}
-	if e.pokedAt == 0 || e.clock.Due(e.pokedAt+probeRetry) {
+	if retry := probeRetry + e.rushUntilRecorded()/2; e.pokedAt == 0 || e.clock.Due(e.pokedAt+retry) {
 		e.pokedAt = now
 		e.config.send(&wire.Message{Kind: wire.Message_POKE, To: e.lead})
-		e.clock.WakeIn(probeRetry)
+		e.clock.WakeIn(retry)
 	}
+}
+
+func (e *Elector) rushUntilRecorded() time.Duration {
+	if e.rush == 0 || e.config.recorded() {
+		return 0
+	}
+	return e.rush
 }
 
 // probeAtOnce is ProbeLeader, however lately it has asked.
@@ -153,7 +164,7 @@ func (e *Elector) forgetLeader() {
 // differs from range to range, so a dead store's leaders scatter.
 func (e *Elector) stagger() time.Duration {
 	voters := e.tally.ReachableVoters()
-	wait := time.Duration(e.clock.Rand().Int64N(int64(campaignStagger / 3)))
+	wait := time.Duration(e.clock.Rand().Int64N(int64(campaignStagger/3 + e.rush)))
 	self, _ := e.env.Cluster().Store(e.env.Store)
 	if self.Draining || self.Leaving || e.config.state.HasDiverged(e.id) || e.env.Space() != storeenv.Ample {
 		return wait + 2*CampaignRetry
@@ -168,7 +179,7 @@ func (e *Elector) stagger() time.Duration {
 }
 
 func (e *Elector) campaignBackoff() time.Duration {
-	return e.clock.Jitter(CampaignRetry << min(e.campaigns, maxBackoffShift))
+	return e.clock.Jitter(CampaignRetry<<min(e.campaigns, maxBackoffShift) + e.rush)
 }
 
 // campaignAfresh forgets the campaigns that have failed, since the next may not, and returns when that is due.

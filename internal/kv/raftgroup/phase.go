@@ -56,6 +56,12 @@ func (g *Group) Running() bool { return g.phase == running || g.phase == halting
 // Start sets a group that was created or loaded going, once its log is durable.
 func (g *Group) Start() { g.host.AfterLog(func() { g.start(g.elector.stagger()) }) }
 
+// StartAmong is Start for one of so many replicas that a store has loaded.
+func (g *Group) StartAmong(replicas int) {
+	g.elector.rush = time.Duration(max(replicas-unhurriedReplicas, 0)) * rushPerReplica
+	g.Start()
+}
+
 // start begins a run. A campaign follows after the delay, if no leader has spoken.
 func (g *Group) start(campaignDelay time.Duration) {
 	if g.phase == halted {

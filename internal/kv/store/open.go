@@ -208,7 +208,7 @@ func (s *opening) openReplicas(cfg Config, random *rand.Rand) error {
 			s.withholdInherited(v.RangeState.Range)
 		}
 		w := s.workerOf(r.RangeID())
-		w.scheduler.inbox.posts = append(w.scheduler.inbox.posts, r.Raft().Start)
+		w.scheduler.inbox.posts = append(w.scheduler.inbox.posts, func() { r.Raft().StartAmong(len(replicas)) })
 	}
 	s.haltAgain(cfg.Halted)
 	return nil
