@@ -10,9 +10,9 @@ import (
 
 // Why an add can fail, besides [ErrBelowFloor] and [ErrAboveCeiling]. Each is also an ErrInvalid.
 var (
-	// ErrOverflow means that the total would not fit in 64 bits.
+	// ErrOverflow means that the total would not fit in 64 bits, or in 128 after [Txn.AddWide].
 	ErrOverflow = impl.ErrOverflow
-	// ErrNotCounter means that the key holds something other than a decimal number.
+	// ErrNotCounter means that the key holds something other than a decimal number that fits.
 	ErrNotCounter = impl.ErrNotCounter
 )
 
@@ -45,6 +45,8 @@ var (
 //		Err error
 //		// Total is the counter as the leg found it, with ErrBelowFloor, ErrAboveCeiling and ErrOverflow.
 //		Total int64
+//		// WideTotal takes its place after [Txn.AddWide].
+//		WideTotal *big.Int
 //	}
 type LegError = impl.LegError
 
@@ -71,6 +73,8 @@ type TxnResult = impl.TxnResult
 //		Found bool
 //		// Total is the counter after an add that was made WithTotal.
 //		Total int64
+//		// WideTotal takes its place after [Txn.AddWide].
+//		WideTotal *big.Int
 //		// Items is what a scan found, or what a span held that was deleted [WithPrevious].
 //		Items []Item
 //	}

@@ -3,6 +3,8 @@
 package client
 
 import (
+	"math/big"
+
 	"github.com/seamkv/seam/api/seampb"
 	impl "github.com/seamkv/seam/internal/client"
 )
@@ -30,6 +32,12 @@ func (t *Txn) Transfer(from, to []byte, amount int64, options ...WriteOption) *T
 // the whole transaction is declined. Several adds to one key run in turn, each within its own bounds.
 func (t *Txn) Add(key []byte, delta int64, options ...WriteOption) *Txn {
 	return (*Txn)((*impl.Txn)(t).Add(key, delta, options...))
+}
+
+// AddWide is [Txn.Add] for a counter of 128 bits. It takes its floor and its ceiling, which may be nil, in place of those options,
+// and gives its totals in WideTotal. Once a counter is beyond 64 bits, any other add to it fails with [ErrNotCounter].
+func (t *Txn) AddWide(key []byte, delta, floor, ceiling *big.Int, options ...WriteOption) *Txn {
+	return (*Txn)((*impl.Txn)(t).AddWide(key, delta, floor, ceiling, options...))
 }
 
 // Put sets a key's value. Like Add and Delete, it takes [If] and [WithPrevious].

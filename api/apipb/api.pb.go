@@ -2537,7 +2537,9 @@ type Result struct {
 	// Of a scan.
 	Items []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// Of a put with key_fields.
-	Key           *string `protobuf:"bytes,4,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	Key *string `protobuf:"bytes,4,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	// In place of total, for a wide add.
+	WideTotal     *string `protobuf:"bytes,5,opt,name=wide_total,json=wideTotal,proto3,oneof" json:"wide_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2596,6 +2598,13 @@ func (x *Result) GetItems() []*Item {
 func (x *Result) GetKey() string {
 	if x != nil && x.Key != nil {
 		return *x.Key
+	}
+	return ""
+}
+
+func (x *Result) GetWideTotal() string {
+	if x != nil && x.WideTotal != nil {
+		return *x.WideTotal
 	}
 	return ""
 }
@@ -2987,7 +2996,9 @@ type Error struct {
 	// When it stood so, or the commit time that a condition did not allow.
 	Timestamp *int64 `protobuf:"varint,5,opt,name=timestamp,proto3,oneof" json:"timestamp,omitempty"`
 	// With an index: an earlier call with the same request ID was declined, and this one was not tried.
-	Replayed      *bool `protobuf:"varint,6,opt,name=replayed,proto3,oneof" json:"replayed,omitempty"`
+	Replayed *bool `protobuf:"varint,6,opt,name=replayed,proto3,oneof" json:"replayed,omitempty"`
+	// In place of total, for a wide add.
+	WideTotal     *string `protobuf:"bytes,7,opt,name=wide_total,json=wideTotal,proto3,oneof" json:"wide_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3062,6 +3073,13 @@ func (x *Error) GetReplayed() bool {
 		return *x.Replayed
 	}
 	return false
+}
+
+func (x *Error) GetWideTotal() string {
+	if x != nil && x.WideTotal != nil {
+		return *x.WideTotal
+	}
+	return ""
 }
 
 type Operation_Get struct {
@@ -3386,7 +3404,9 @@ type Operation_Add struct {
 	// The whole transaction is declined if the key has no value.
 	MustExist bool `protobuf:"varint,6,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
 	// The whole transaction is declined if the total would be higher.
-	Max           *int64 `protobuf:"varint,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	Max *int64 `protobuf:"varint,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	// In place of amount, min and max: takes the counter as one of 128 bits.
+	Wide          *Operation_Wide `protobuf:"bytes,8,opt,name=wide,proto3" json:"wide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3470,6 +3490,74 @@ func (x *Operation_Add) GetMax() int64 {
 	return 0
 }
 
+func (x *Operation_Add) GetWide() *Operation_Wide {
+	if x != nil {
+		return x.Wide
+	}
+	return nil
+}
+
+// Whole numbers in decimal, from -2^127 to 2^127 - 1. Once a total is beyond 64 bits, any add that is not wide is NOT_A_COUNTER.
+type Operation_Wide struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Amount        string                 `protobuf:"bytes,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	Min           *string                `protobuf:"bytes,2,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max           *string                `protobuf:"bytes,3,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation_Wide) Reset() {
+	*x = Operation_Wide{}
+	mi := &file_api_apipb_api_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation_Wide) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation_Wide) ProtoMessage() {}
+
+func (x *Operation_Wide) ProtoReflect() protoreflect.Message {
+	mi := &file_api_apipb_api_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation_Wide.ProtoReflect.Descriptor instead.
+func (*Operation_Wide) Descriptor() ([]byte, []int) {
+	return file_api_apipb_api_proto_rawDescGZIP(), []int{28, 5}
+}
+
+func (x *Operation_Wide) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
+func (x *Operation_Wide) GetMin() string {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return ""
+}
+
+func (x *Operation_Wide) GetMax() string {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return ""
+}
+
 // Exactly one field is set.
 type BatchCommitResponse_Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3481,7 +3569,7 @@ type BatchCommitResponse_Outcome struct {
 
 func (x *BatchCommitResponse_Outcome) Reset() {
 	*x = BatchCommitResponse_Outcome{}
-	mi := &file_api_apipb_api_proto_msgTypes[43]
+	mi := &file_api_apipb_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3581,7 @@ func (x *BatchCommitResponse_Outcome) String() string {
 func (*BatchCommitResponse_Outcome) ProtoMessage() {}
 
 func (x *BatchCommitResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_apipb_api_proto_msgTypes[43]
+	mi := &file_api_apipb_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3838,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"startBytes\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\tR\x03end\x12\x1b\n" +
 	"\tend_bytes\x18\x04 \x01(\fR\bendBytes\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\tR\x06prefix\"\x9d\b\n" +
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\"\xac\t\n" +
 	"\tOperation\x12.\n" +
 	"\x03get\x18\x01 \x01(\v2\x1a.seam.api.v1.Operation.GetH\x00R\x03get\x12.\n" +
 	"\x03put\x18\x02 \x01(\v2\x1a.seam.api.v1.Operation.PutH\x00R\x03put\x127\n" +
@@ -3784,7 +3872,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x04kind\x1a7\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\xdc\x01\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\x8d\x02\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x1b\n" +
@@ -3793,19 +3881,29 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\freturn_total\x18\x05 \x01(\bR\vreturnTotal\x12\x1d\n" +
 	"\n" +
 	"must_exist\x18\x06 \x01(\bR\tmustExist\x12\x15\n" +
-	"\x03max\x18\a \x01(\x03H\x02R\x03max\x88\x01\x01B\t\n" +
+	"\x03max\x18\a \x01(\x03H\x02R\x03max\x88\x01\x01\x12/\n" +
+	"\x04wide\x18\b \x01(\v2\x1b.seam.api.v1.Operation.WideR\x04wideB\t\n" +
 	"\a_amountB\x06\n" +
 	"\x04_minB\x06\n" +
+	"\x04_max\x1a\\\n" +
+	"\x04Wide\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\tR\x06amount\x12\x15\n" +
+	"\x03min\x18\x02 \x01(\tH\x00R\x03min\x88\x01\x01\x12\x15\n" +
+	"\x03max\x18\x03 \x01(\tH\x01R\x03max\x88\x01\x01B\x06\n" +
+	"\x04_minB\x06\n" +
 	"\x04_maxB\x06\n" +
-	"\x04kind\"\xaa\x01\n" +
+	"\x04kind\"\xdd\x01\n" +
 	"\x06Result\x12*\n" +
 	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemH\x00R\x04item\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x02 \x01(\x03H\x01R\x05total\x88\x01\x01\x12'\n" +
 	"\x05items\x18\x03 \x03(\v2\x11.seam.api.v1.ItemR\x05items\x12\x15\n" +
-	"\x03key\x18\x04 \x01(\tH\x02R\x03key\x88\x01\x01B\a\n" +
+	"\x03key\x18\x04 \x01(\tH\x02R\x03key\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"wide_total\x18\x05 \x01(\tH\x03R\twideTotal\x88\x01\x01B\a\n" +
 	"\x05_itemB\b\n" +
 	"\x06_totalB\x06\n" +
-	"\x04_key\"\x97\x01\n" +
+	"\x04_keyB\r\n" +
+	"\v_wide_total\"\x97\x01\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\x1a\n" +
@@ -3841,14 +3939,16 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\xfc\x04\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\xaf\x05\n" +
 	"\x05Error\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.seam.api.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\x05index\x18\x03 \x01(\x05H\x00R\x05index\x88\x01\x01\x12\x19\n" +
 	"\x05total\x18\x04 \x01(\x03H\x01R\x05total\x88\x01\x01\x12!\n" +
 	"\ttimestamp\x18\x05 \x01(\x03H\x02R\ttimestamp\x88\x01\x01\x12\x1f\n" +
-	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\"\xfc\x02\n" +
+	"\breplayed\x18\x06 \x01(\bH\x03R\breplayed\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"wide_total\x18\a \x01(\tH\x04R\twideTotal\x88\x01\x01\"\xfc\x02\n" +
 	"\x06Reason\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x18\n" +
 	"\x14REQUEST_ID_FORGOTTEN\x10\x01\x12\x0f\n" +
@@ -3878,7 +3978,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06_totalB\f\n" +
 	"\n" +
 	"_timestampB\v\n" +
-	"\t_replayed2\xd8\b\n" +
+	"\t_replayedB\r\n" +
+	"\v_wide_total2\xd8\b\n" +
 	"\x04Seam\x121\n" +
 	"\x03Get\x12\x17.seam.api.v1.GetRequest\x1a\x11.seam.api.v1.Item\x12G\n" +
 	"\bBatchGet\x12\x1c.seam.api.v1.BatchGetRequest\x1a\x1d.seam.api.v1.BatchGetResponse\x12;\n" +
@@ -3911,7 +4012,7 @@ func file_api_apipb_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_apipb_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_api_apipb_api_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_api_apipb_api_proto_goTypes = []any{
 	(Comparison_Relation)(0),            // 0: seam.api.v1.Comparison.Relation
 	(RequestStatusResponse_State)(0),    // 1: seam.api.v1.RequestStatusResponse.State
@@ -3959,7 +4060,8 @@ var file_api_apipb_api_proto_goTypes = []any{
 	(*Operation_Field)(nil),             // 43: seam.api.v1.Operation.Field
 	(*Operation_Delete)(nil),            // 44: seam.api.v1.Operation.Delete
 	(*Operation_Add)(nil),               // 45: seam.api.v1.Operation.Add
-	(*BatchCommitResponse_Outcome)(nil), // 46: seam.api.v1.BatchCommitResponse.Outcome
+	(*Operation_Wide)(nil),              // 46: seam.api.v1.Operation.Wide
+	(*BatchCommitResponse_Outcome)(nil), // 47: seam.api.v1.BatchCommitResponse.Outcome
 }
 var file_api_apipb_api_proto_depIdxs = []int32{
 	32, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
@@ -3989,50 +4091,51 @@ var file_api_apipb_api_proto_depIdxs = []int32{
 	3,  // 24: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
 	32, // 25: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
 	27, // 26: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
-	46, // 27: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
+	47, // 27: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
 	1,  // 28: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
 	2,  // 29: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
 	43, // 30: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
 	43, // 31: seam.api.v1.Operation.Put.key_fields:type_name -> seam.api.v1.Operation.Field
-	33, // 32: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
-	40, // 33: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
-	4,  // 34: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
-	5,  // 35: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
-	7,  // 36: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
-	20, // 37: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
-	21, // 38: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
-	23, // 39: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
-	25, // 40: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
-	27, // 41: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
-	34, // 42: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
-	36, // 43: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
-	38, // 44: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
-	9,  // 45: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
-	13, // 46: seam.api.v1.Seam.CreateCursor:input_type -> seam.api.v1.CreateCursorRequest
-	14, // 47: seam.api.v1.Seam.AdvanceCursor:input_type -> seam.api.v1.AdvanceCursorRequest
-	15, // 48: seam.api.v1.Seam.ListCursors:input_type -> seam.api.v1.ListCursorsRequest
-	17, // 49: seam.api.v1.Seam.DropCursor:input_type -> seam.api.v1.DropCursorRequest
-	3,  // 50: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
-	6,  // 51: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
-	8,  // 52: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
-	22, // 53: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
-	22, // 54: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
-	24, // 55: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
-	26, // 56: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
-	33, // 57: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
-	35, // 58: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
-	37, // 59: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
-	39, // 60: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
-	10, // 61: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
-	12, // 62: seam.api.v1.Seam.CreateCursor:output_type -> seam.api.v1.Cursor
-	12, // 63: seam.api.v1.Seam.AdvanceCursor:output_type -> seam.api.v1.Cursor
-	16, // 64: seam.api.v1.Seam.ListCursors:output_type -> seam.api.v1.ListCursorsResponse
-	18, // 65: seam.api.v1.Seam.DropCursor:output_type -> seam.api.v1.DropCursorResponse
-	50, // [50:66] is the sub-list for method output_type
-	34, // [34:50] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	46, // 32: seam.api.v1.Operation.Add.wide:type_name -> seam.api.v1.Operation.Wide
+	33, // 33: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
+	40, // 34: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
+	4,  // 35: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
+	5,  // 36: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
+	7,  // 37: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
+	20, // 38: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
+	21, // 39: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
+	23, // 40: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
+	25, // 41: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
+	27, // 42: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
+	34, // 43: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
+	36, // 44: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
+	38, // 45: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
+	9,  // 46: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
+	13, // 47: seam.api.v1.Seam.CreateCursor:input_type -> seam.api.v1.CreateCursorRequest
+	14, // 48: seam.api.v1.Seam.AdvanceCursor:input_type -> seam.api.v1.AdvanceCursorRequest
+	15, // 49: seam.api.v1.Seam.ListCursors:input_type -> seam.api.v1.ListCursorsRequest
+	17, // 50: seam.api.v1.Seam.DropCursor:input_type -> seam.api.v1.DropCursorRequest
+	3,  // 51: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
+	6,  // 52: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
+	8,  // 53: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
+	22, // 54: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
+	22, // 55: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
+	24, // 56: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
+	26, // 57: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
+	33, // 58: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
+	35, // 59: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
+	37, // 60: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
+	39, // 61: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
+	10, // 62: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
+	12, // 63: seam.api.v1.Seam.CreateCursor:output_type -> seam.api.v1.Cursor
+	12, // 64: seam.api.v1.Seam.AdvanceCursor:output_type -> seam.api.v1.Cursor
+	16, // 65: seam.api.v1.Seam.ListCursors:output_type -> seam.api.v1.ListCursorsResponse
+	18, // 66: seam.api.v1.Seam.DropCursor:output_type -> seam.api.v1.DropCursorResponse
+	51, // [51:67] is the sub-list for method output_type
+	35, // [35:51] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_apipb_api_proto_init() }
@@ -4080,13 +4183,14 @@ func file_api_apipb_api_proto_init() {
 	}
 	file_api_apipb_api_proto_msgTypes[42].OneofWrappers = []any{}
 	file_api_apipb_api_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_apipb_api_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_apipb_api_proto_rawDesc), len(file_api_apipb_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

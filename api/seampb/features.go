@@ -6,7 +6,7 @@ import "slices"
 // or kind of placeholder, but ignore an unknown field of a transaction. Later ones refuse that too.
 
 // WhyNotUpgraded refuses a request that needs cluster version 4.
-const WhyNotUpgraded = "a condition on the commit time, a maximum or a computed key needs release 0.4 on every node, and then \"seam upgrade\""
+const WhyNotUpgraded = "a condition on the commit time, a maximum, a computed key or a wide add needs release 0.4 on every node, and then \"seam upgrade\""
 
 // HasCeiling reports whether some mutation of the write has one, and so needs cluster version 4.
 func (w *Write) HasCeiling() bool {
@@ -21,7 +21,7 @@ func (w *Write) HasCeiling() bool {
 // NeedsVersionFour reports whether the transaction has anything that release 0.3 does not know.
 func (t *Txn) NeedsVersionFour() bool {
 	needs := func(s *Step) bool {
-		return s != nil && (s.Ceiling != nil || s.ComputesKey() || s.Nested.NeedsVersionFour())
+		return s != nil && (s.Ceiling != nil || s.Wide != nil || s.ComputesKey() || s.Nested.NeedsVersionFour())
 	}
 	return t != nil && (slices.ContainsFunc(t.Checks, (*Check).IsOfTime) || slices.ContainsFunc(t.Then, needs) || slices.ContainsFunc(t.Otherwise, needs))
 }
@@ -41,6 +41,9 @@ func (t *Txn) HasUnknownFields() bool {
 		for _, s := range steps {
 			if s != nil {
 				unknown += len(s.unknownFields)
+				if s.Wide != nil {
+					unknown += len(s.Wide.unknownFields)
+				}
 				for _, h := range s.Placeholders {
 					if h != nil {
 						unknown += len(h.unknownFields)

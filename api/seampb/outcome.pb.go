@@ -42,7 +42,9 @@ type Outcome struct {
 	// request ID. It is unset for a generated ID, and before cluster version 3.
 	Effects []byte `protobuf:"bytes,7,opt,name=effects,proto3,oneof" json:"effects,omitempty"`
 	// The computed keys of the steps that ran, and of one that was declined for its key, in order.
-	Keys          [][]byte `protobuf:"bytes,8,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,8,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Likewise the totals of the wide adds that wanted the value, and the counter of one that was declined.
+	WideTotals    []string `protobuf:"bytes,9,rep,name=wide_totals,json=wideTotals,proto3" json:"wide_totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *Outcome) GetEffects() []byte {
 func (x *Outcome) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Outcome) GetWideTotals() []string {
+	if x != nil {
+		return x.WideTotals
 	}
 	return nil
 }
@@ -339,7 +348,7 @@ var File_api_seampb_outcome_proto protoreflect.FileDescriptor
 
 const file_api_seampb_outcome_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/outcome.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xdb\x02\n" +
+	"\x18api/seampb/outcome.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x14api/seampb/txn.proto\"\xfc\x02\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12(\n" +
 	"\x06failed\x18\x02 \x03(\v2\x10.seam.v1.CheckIDR\x06failed\x12/\n" +
@@ -351,7 +360,9 @@ const file_api_seampb_outcome_proto_rawDesc = "" +
 	"\vnested_held\x18e \x01(\bR\n" +
 	"nestedHeld\x12\x1d\n" +
 	"\aeffects\x18\a \x01(\fH\x00R\aeffects\x88\x01\x01\x12\x12\n" +
-	"\x04keys\x18\b \x03(\fR\x04keysB\n" +
+	"\x04keys\x18\b \x03(\fR\x04keys\x12\x1f\n" +
+	"\vwide_totals\x18\t \x03(\tR\n" +
+	"wideTotalsB\n" +
 	"\n" +
 	"\b_effectsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\x15\x10\x1a\"5\n" +
 	"\aCheckID\x12\x14\n" +

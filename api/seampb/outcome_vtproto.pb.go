@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	unsafe "unsafe"
 )
 
 const (
@@ -63,6 +64,11 @@ func (m *Outcome) CloneVT() *Outcome {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Keys = tmpContainer
+	}
+	if rhs := m.WideTotals; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WideTotals = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -206,6 +212,15 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 	for i, vx := range this.Keys {
 		vy := that.Keys[i]
 		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if len(this.WideTotals) != len(that.WideTotals) {
+		return false
+	}
+	for i, vx := range this.WideTotals {
+		vy := that.WideTotals[i]
+		if vx != vy {
 			return false
 		}
 	}
@@ -373,6 +388,15 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.WideTotals) > 0 {
+		for iNdEx := len(m.WideTotals) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WideTotals[iNdEx])
+			copy(dAtA[i:], m.WideTotals[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WideTotals[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
@@ -644,6 +668,12 @@ func (m *Outcome) SizeVT() (n int) {
 	if len(m.Keys) > 0 {
 		for _, b := range m.Keys {
 			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.WideTotals) > 0 {
+		for _, s := range m.WideTotals {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -931,6 +961,38 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
 			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideTotals", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WideTotals = append(m.WideTotals, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
@@ -1630,6 +1692,42 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Keys = append(m.Keys, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideTotals", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.WideTotals = append(m.WideTotals, stringValue)
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {

@@ -136,7 +136,7 @@ func (x Placeholder_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Placeholder_Kind.Descriptor instead.
 func (Placeholder_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_txn_proto_rawDescGZIP(), []int{3, 0}
+	return file_api_seampb_txn_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Decline_Reason int32
@@ -207,7 +207,7 @@ func (x Decline_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Reason.Descriptor instead.
 func (Decline_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_txn_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_seampb_txn_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Txn happens wholly, at one timestamp, or not at all. It may name 8,192 different
@@ -452,7 +452,9 @@ type Step struct {
 	// What is inserted in the key of a PUT and then in its value, in the order of their offsets.
 	Placeholders []*Placeholder `protobuf:"bytes,10,rep,name=placeholders,proto3" json:"placeholders,omitempty"`
 	// If an ADD's total would be higher, the whole transaction is declined. It needs cluster version 4.
-	Ceiling       *int64 `protobuf:"zigzag64,11,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
+	Ceiling *int64 `protobuf:"zigzag64,11,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
+	// Makes an ADD one of 128 bits, in place of delta, floor and ceiling. It needs cluster version 4.
+	Wide          *Wide `protobuf:"bytes,12,opt,name=wide,proto3" json:"wide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +566,74 @@ func (x *Step) GetCeiling() int64 {
 	return 0
 }
 
+func (x *Step) GetWide() *Wide {
+	if x != nil {
+		return x.Wide
+	}
+	return nil
+}
+
+// Wide has numbers in decimal, with no plus sign or padding. An empty bound is none.
+type Wide struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Delta         string                 `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	Floor         string                 `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Ceiling       string                 `protobuf:"bytes,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wide) Reset() {
+	*x = Wide{}
+	mi := &file_api_seampb_txn_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wide) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wide) ProtoMessage() {}
+
+func (x *Wide) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_txn_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wide.ProtoReflect.Descriptor instead.
+func (*Wide) Descriptor() ([]byte, []int) {
+	return file_api_seampb_txn_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Wide) GetDelta() string {
+	if x != nil {
+		return x.Delta
+	}
+	return ""
+}
+
+func (x *Wide) GetFloor() string {
+	if x != nil {
+		return x.Floor
+	}
+	return ""
+}
+
+func (x *Wide) GetCeiling() string {
+	if x != nil {
+		return x.Ceiling
+	}
+	return ""
+}
+
 // Placeholder stands for a decimal number that is known only once the transaction runs.
 type Placeholder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +650,7 @@ type Placeholder struct {
 
 func (x *Placeholder) Reset() {
 	*x = Placeholder{}
-	mi := &file_api_seampb_txn_proto_msgTypes[3]
+	mi := &file_api_seampb_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +662,7 @@ func (x *Placeholder) String() string {
 func (*Placeholder) ProtoMessage() {}
 
 func (x *Placeholder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_txn_proto_msgTypes[3]
+	mi := &file_api_seampb_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +675,7 @@ func (x *Placeholder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placeholder.ProtoReflect.Descriptor instead.
 func (*Placeholder) Descriptor() ([]byte, []int) {
-	return file_api_seampb_txn_proto_rawDescGZIP(), []int{3}
+	return file_api_seampb_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placeholder) GetKind() Placeholder_Kind {
@@ -654,7 +724,7 @@ type TxnResult struct {
 
 func (x *TxnResult) Reset() {
 	*x = TxnResult{}
-	mi := &file_api_seampb_txn_proto_msgTypes[4]
+	mi := &file_api_seampb_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +736,7 @@ func (x *TxnResult) String() string {
 func (*TxnResult) ProtoMessage() {}
 
 func (x *TxnResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_txn_proto_msgTypes[4]
+	mi := &file_api_seampb_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +749,7 @@ func (x *TxnResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResult.ProtoReflect.Descriptor instead.
 func (*TxnResult) Descriptor() ([]byte, []int) {
-	return file_api_seampb_txn_proto_rawDescGZIP(), []int{4}
+	return file_api_seampb_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TxnResult) GetTimestamp() int64 {
@@ -725,7 +795,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_api_seampb_txn_proto_msgTypes[5]
+	mi := &file_api_seampb_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +807,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_txn_proto_msgTypes[5]
+	mi := &file_api_seampb_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +820,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_api_seampb_txn_proto_rawDescGZIP(), []int{5}
+	return file_api_seampb_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Branch) GetSucceeded() bool {
@@ -788,14 +858,16 @@ type StepResult struct {
 	// What a span held before the transaction, in order.
 	Items []*Item `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
 	// The key of a PUT, if that was computed.
-	Key           []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// In place of total, for a wide ADD.
+	WideTotal     string `protobuf:"bytes,7,opt,name=wide_total,json=wideTotal,proto3" json:"wide_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepResult) Reset() {
 	*x = StepResult{}
-	mi := &file_api_seampb_txn_proto_msgTypes[6]
+	mi := &file_api_seampb_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +879,7 @@ func (x *StepResult) String() string {
 func (*StepResult) ProtoMessage() {}
 
 func (x *StepResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_txn_proto_msgTypes[6]
+	mi := &file_api_seampb_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +892,7 @@ func (x *StepResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepResult.ProtoReflect.Descriptor instead.
 func (*StepResult) Descriptor() ([]byte, []int) {
-	return file_api_seampb_txn_proto_rawDescGZIP(), []int{6}
+	return file_api_seampb_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StepResult) GetBefore() *Item {
@@ -865,6 +937,13 @@ func (x *StepResult) GetKey() []byte {
 	return nil
 }
 
+func (x *StepResult) GetWideTotal() string {
+	if x != nil {
+		return x.WideTotal
+	}
+	return ""
+}
+
 // Decline names the first step, of those that would have run, that could not.
 type Decline struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -877,14 +956,16 @@ type Decline struct {
 	// As in the step's result, had there been one.
 	Before *Item `protobuf:"bytes,100,opt,name=before,proto3" json:"before,omitempty"`
 	// How many nested transactions the step is in.
-	Depth         uint32 `protobuf:"varint,101,opt,name=depth,proto3" json:"depth,omitempty"`
+	Depth uint32 `protobuf:"varint,101,opt,name=depth,proto3" json:"depth,omitempty"`
+	// In place of counter, for a wide ADD.
+	WideCounter   string `protobuf:"bytes,5,opt,name=wide_counter,json=wideCounter,proto3" json:"wide_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_api_seampb_txn_proto_msgTypes[7]
+	mi := &file_api_seampb_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +977,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_txn_proto_msgTypes[7]
+	mi := &file_api_seampb_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +990,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_api_seampb_txn_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decline) GetReason() Decline_Reason {
@@ -954,6 +1035,13 @@ func (x *Decline) GetDepth() uint32 {
 	return 0
 }
 
+func (x *Decline) GetWideCounter() string {
+	if x != nil {
+		return x.WideCounter
+	}
+	return ""
+}
+
 var File_api_seampb_txn_proto protoreflect.FileDescriptor
 
 const file_api_seampb_txn_proto_rawDesc = "" +
@@ -978,7 +1066,7 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x120\n" +
 	"\tcondition\x18\x03 \x01(\v2\x12.seam.v1.ConditionR\tconditionB\x06\n" +
-	"\x04_end\"\xca\x03\n" +
+	"\x04_end\"\xed\x03\n" +
 	"\x04Step\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.seam.v1.Step.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
@@ -993,7 +1081,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"must_exist\x18\t \x01(\bR\tmustExist\x128\n" +
 	"\fplaceholders\x18\n" +
 	" \x03(\v2\x14.seam.v1.PlaceholderR\fplaceholders\x12\x1d\n" +
-	"\aceiling\x18\v \x01(\x12H\x02R\aceiling\x88\x01\x01\"O\n" +
+	"\aceiling\x18\v \x01(\x12H\x02R\aceiling\x88\x01\x01\x12!\n" +
+	"\x04wide\x18\f \x01(\v2\r.seam.v1.WideR\x04wide\"O\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04READ\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -1007,7 +1096,11 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x04_endB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
-	"\b_ceiling\"\xb1\x01\n" +
+	"\b_ceiling\"L\n" +
+	"\x04Wide\x12\x14\n" +
+	"\x05delta\x18\x01 \x01(\tR\x05delta\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\tR\x05floor\x12\x18\n" +
+	"\aceiling\x18\x03 \x01(\tR\aceiling\"\xb1\x01\n" +
 	"\vPlaceholder\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.seam.v1.Placeholder.KindR\x04kind\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x10\n" +
@@ -1025,7 +1118,7 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x06Branch\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12!\n" +
 	"\ffailed_check\x18\x02 \x01(\rR\vfailedCheck\x12)\n" +
-	"\x05steps\x18\x03 \x03(\v2\x13.seam.v1.StepResultR\x05steps\"\xce\x01\n" +
+	"\x05steps\x18\x03 \x03(\v2\x13.seam.v1.StepResultR\x05steps\"\xed\x01\n" +
 	"\n" +
 	"StepResult\x12%\n" +
 	"\x06before\x18\x01 \x01(\v2\r.seam.v1.ItemR\x06before\x12#\n" +
@@ -1033,14 +1126,17 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\x12R\x05total\x12'\n" +
 	"\x06nested\x18\x04 \x01(\v2\x0f.seam.v1.BranchR\x06nested\x12#\n" +
 	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\x12\x10\n" +
-	"\x03key\x18\x06 \x01(\fR\x03key\"\xd1\x02\n" +
+	"\x03key\x18\x06 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"wide_total\x18\a \x01(\tR\twideTotal\"\xf4\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x12R\acounter\x12%\n" +
 	"\x06before\x18d \x01(\v2\r.seam.v1.ItemR\x06before\x12\x14\n" +
-	"\x05depth\x18e \x01(\rR\x05depth\"\x97\x01\n" +
+	"\x05depth\x18e \x01(\rR\x05depth\x12!\n" +
+	"\fwide_counter\x18\x05 \x01(\tR\vwideCounter\"\x97\x01\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vBELOW_FLOOR\x10\x01\x12\f\n" +
@@ -1068,7 +1164,7 @@ func file_api_seampb_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_seampb_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_seampb_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_seampb_txn_proto_goTypes = []any{
 	(Step_Kind)(0),        // 0: seam.v1.Step.Kind
 	(Placeholder_Kind)(0), // 1: seam.v1.Placeholder.Kind
@@ -1076,36 +1172,38 @@ var file_api_seampb_txn_proto_goTypes = []any{
 	(*Txn)(nil),           // 3: seam.v1.Txn
 	(*Check)(nil),         // 4: seam.v1.Check
 	(*Step)(nil),          // 5: seam.v1.Step
-	(*Placeholder)(nil),   // 6: seam.v1.Placeholder
-	(*TxnResult)(nil),     // 7: seam.v1.TxnResult
-	(*Branch)(nil),        // 8: seam.v1.Branch
-	(*StepResult)(nil),    // 9: seam.v1.StepResult
-	(*Decline)(nil),       // 10: seam.v1.Decline
-	(*Condition)(nil),     // 11: seam.v1.Condition
-	(*Item)(nil),          // 12: seam.v1.Item
+	(*Wide)(nil),          // 6: seam.v1.Wide
+	(*Placeholder)(nil),   // 7: seam.v1.Placeholder
+	(*TxnResult)(nil),     // 8: seam.v1.TxnResult
+	(*Branch)(nil),        // 9: seam.v1.Branch
+	(*StepResult)(nil),    // 10: seam.v1.StepResult
+	(*Decline)(nil),       // 11: seam.v1.Decline
+	(*Condition)(nil),     // 12: seam.v1.Condition
+	(*Item)(nil),          // 13: seam.v1.Item
 }
 var file_api_seampb_txn_proto_depIdxs = []int32{
 	4,  // 0: seam.v1.Txn.checks:type_name -> seam.v1.Check
 	5,  // 1: seam.v1.Txn.then:type_name -> seam.v1.Step
 	5,  // 2: seam.v1.Txn.otherwise:type_name -> seam.v1.Step
-	11, // 3: seam.v1.Check.condition:type_name -> seam.v1.Condition
+	12, // 3: seam.v1.Check.condition:type_name -> seam.v1.Condition
 	0,  // 4: seam.v1.Step.kind:type_name -> seam.v1.Step.Kind
 	3,  // 5: seam.v1.Step.nested:type_name -> seam.v1.Txn
-	6,  // 6: seam.v1.Step.placeholders:type_name -> seam.v1.Placeholder
-	1,  // 7: seam.v1.Placeholder.kind:type_name -> seam.v1.Placeholder.Kind
-	8,  // 8: seam.v1.TxnResult.branch:type_name -> seam.v1.Branch
-	10, // 9: seam.v1.TxnResult.decline:type_name -> seam.v1.Decline
-	9,  // 10: seam.v1.Branch.steps:type_name -> seam.v1.StepResult
-	12, // 11: seam.v1.StepResult.before:type_name -> seam.v1.Item
-	8,  // 12: seam.v1.StepResult.nested:type_name -> seam.v1.Branch
-	12, // 13: seam.v1.StepResult.items:type_name -> seam.v1.Item
-	2,  // 14: seam.v1.Decline.reason:type_name -> seam.v1.Decline.Reason
-	12, // 15: seam.v1.Decline.before:type_name -> seam.v1.Item
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 6: seam.v1.Step.placeholders:type_name -> seam.v1.Placeholder
+	6,  // 7: seam.v1.Step.wide:type_name -> seam.v1.Wide
+	1,  // 8: seam.v1.Placeholder.kind:type_name -> seam.v1.Placeholder.Kind
+	9,  // 9: seam.v1.TxnResult.branch:type_name -> seam.v1.Branch
+	11, // 10: seam.v1.TxnResult.decline:type_name -> seam.v1.Decline
+	10, // 11: seam.v1.Branch.steps:type_name -> seam.v1.StepResult
+	13, // 12: seam.v1.StepResult.before:type_name -> seam.v1.Item
+	9,  // 13: seam.v1.StepResult.nested:type_name -> seam.v1.Branch
+	13, // 14: seam.v1.StepResult.items:type_name -> seam.v1.Item
+	2,  // 15: seam.v1.Decline.reason:type_name -> seam.v1.Decline.Reason
+	13, // 16: seam.v1.Decline.before:type_name -> seam.v1.Item
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_txn_proto_init() }
@@ -1122,7 +1220,7 @@ func file_api_seampb_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_txn_proto_rawDesc), len(file_api_seampb_txn_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

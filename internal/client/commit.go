@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/big"
 
 	"github.com/seamkv/seam/api/seampb"
 )
 
 // Why an add can fail, besides [ErrBelowFloor] and [ErrAboveCeiling]. Each is also an ErrInvalid.
 var (
-	// ErrOverflow means that the total would not fit in 64 bits.
-	ErrOverflow = fmt.Errorf("%w: the total would overflow 64 bits", ErrInvalid)
-	// ErrNotCounter means that the key holds something other than a decimal number.
+	// ErrOverflow means that the total would not fit in 64 bits, or in 128 after [Txn.AddWide].
+	ErrOverflow = fmt.Errorf("%w: the total would overflow", ErrInvalid)
+	// ErrNotCounter means that the key holds something other than a decimal number that fits.
 	ErrNotCounter = fmt.Errorf("%w: the value is not a counter", ErrInvalid)
 )
 
@@ -44,6 +45,8 @@ type LegError struct {
 	Err error
 	// Total is the counter as the leg found it, with ErrBelowFloor, ErrAboveCeiling and ErrOverflow.
 	Total int64
+	// WideTotal takes its place after [Txn.AddWide].
+	WideTotal *big.Int
 }
 
 func (e *LegError) Error() string {
@@ -75,6 +78,8 @@ type LegResult struct {
 	Found bool
 	// Total is the counter after an add that was made WithTotal.
 	Total int64
+	// WideTotal takes its place after [Txn.AddWide].
+	WideTotal *big.Int
 	// Items is what a scan found, or what a span held that was deleted [WithPrevious].
 	Items []Item
 }
@@ -150,14 +155,14 @@ func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLe
 	if d := answer.Decline; d.GetReason() == seampb.Decline_READS_TOO_LARGE {
 		return r, nil, ErrReadsTooLarge
 	} else if d != nil {
-		return r, nil, &LegError{Leg: legs[d.Step], Key: d.Key, Err: declines[d.Reason], Total: d.Counter}
+		return r, nil, &LegError{Leg: legs[d.Step], Key: d.Key, Err: declines[d.Reason], Total: d.Counter, WideTotal: wideOf(d.WideCounter)}
 	}
 	if failed := answer.Branch.FailedCheck; !answer.Branch.Succeeded {
 		failure = &LegError{Leg: t.checkLegs[failed], Key: t.checks[failed].Key, Err: ErrConditionFailed}
 	}
 	for i, got := range answer.Branch.Steps {
 		leg, step := &r.Legs[legs[i]], steps[i]
-		if leg.Total, leg.Found = got.Total, got.Before != nil; leg.Found {
+		if leg.Total, leg.WideTotal, leg.Found = got.Total, wideOf(got.WideTotal), got.Before != nil; leg.Found {
 			leg.Item = itemOf(step.Key, got.Before)
 		} else {
 			leg.Key = got.Key
@@ -167,6 +172,14 @@ func (t *Txn) resultOf(answer *seampb.TxnResult) (r TxnResult, unread []unreadLe
 		}
 	}
 	return r, unread, failure
+}
+
+// wideOf returns nil for no number.
+func wideOf(text string) (n *big.Int) {
+	if text != "" {
+		n, _ = new(big.Int).SetString(text, 10)
+	}
+	return n
 }
 
 // declineForReads names the first leg that reads, since it is all of them together that are too large.

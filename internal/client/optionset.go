@@ -64,6 +64,7 @@ var (
 	aCommit       = &callKind{"Commit", optRequestID}
 	aLeg          = &callKind{"a leg that puts or deletes", optValue | optIf}
 	aLegThatAdds  = &callKind{"a leg that adds", optValue | optIf | optFloor | optCeiling | optMustExist}
+	aWideLeg      = &callKind{"AddWide", optValue | optIf | optMustExist}
 	aLegOverASpan = &callKind{"a leg that deletes a span", optValue | optIf}
 )
 

@@ -58,6 +58,24 @@ func (t *Txn) Add(key []byte, delta int64, options ...WriteOption) *Txn {
 	return t.write(aLegThatAdds, &seampb.Step{Kind: seampb.Step_ADD, Key: key, Delta: delta}, options)
 }
 
+// AddWide is [Txn.Add] for a counter of 128 bits. It takes its floor and its ceiling, which may be nil, in place of those options,
+// and gives its totals in WideTotal. Once a counter is beyond 64 bits, any other add to it fails with [ErrNotCounter].
+func (t *Txn) AddWide(key []byte, delta, floor, ceiling *big.Int, options ...WriteOption) *Txn {
+	text := func(n *big.Int) string {
+		if n == nil {
+			return ""
+		} else if n.BitLen() > 128 {
+			t.refuse("a number does not fit in 128 bits")
+			return ""
+		}
+		return n.String()
+	}
+	if delta == nil {
+		t.refuse("the delta is nil")
+	}
+	return t.write(aWideLeg, &seampb.Step{Kind: seampb.Step_ADD, Key: key, Wide: &seampb.Wide{Delta: text(delta), Floor: text(floor), Ceiling: text(ceiling)}}, options)
+}
+
 // Put sets a key's value. Like Add and Delete, it takes [If] and [WithPrevious].
 func (t *Txn) Put(key, value []byte, options ...WriteOption) *Txn {
 	return t.write(aLeg, &seampb.Step{Kind: seampb.Step_PUT, Key: key, Value: value}, options)
@@ -199,7 +217,10 @@ func (t *Txn) checkBalance() error {
 		var sum, delta big.Int // 64 bits could wrap round to 0
 		steps, _ := t.branch(succeeded)
 		for _, s := range steps {
-			sum.Add(&sum, delta.SetInt64(s.Delta))
+			if delta.SetInt64(s.Delta); s.Wide.GetDelta() != "" {
+				delta.SetString(s.Wide.Delta, 10)
+			}
+			sum.Add(&sum, &delta)
 		}
 		if sum.Sign() != 0 {
 			return invalid("the transaction is not balanced: its adds sum to %s, and not to 0", sum.String())

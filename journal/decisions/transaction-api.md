@@ -43,3 +43,15 @@ decline's balance, each read and each audit exactly, and costs about 200 bytes a
 
 PostgreSQL runs under the same driver. Its first runs had stalls of about 200 ms, and a p99 of 50 to 240 ms at rates that it could carry. The script had
 given it too few segments of its log to recycle, and now gives it 28. [performance.md](../../docs/performance.md#transfers) has the results.
+
+## Counters of 128 bits
+
+| option | |
+| --- | --- |
+| Widen every counter | The API's amounts and totals are `int64`, so a program of 0.3 would read the low half of a large total, or lose the `OVERFLOW` on which it relies. Ranges' adds and add locks would change too. |
+| **An add that says it is wide** | Chosen. Only the coordinator evaluates it, and a range sees a put. The price is that such an add takes no add lock, and that a single `Add` cannot be wide. |
+
+## A payroll
+
+The limit of 128 keys hid loops over all pairs of legs, in planning, in a result and in a repeat. A plan of 32 legs or more now has an index, and each leg lists the steps that write it.
+Spans and etcd's ordered transactions still compare pairs, so they keep the old limit. A transaction whose values would take the coordinator past 192 MiB is refused, since 8,192 of the largest would be 8 GiB.

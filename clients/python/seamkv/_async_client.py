@@ -195,6 +195,7 @@ class AsyncClient:
         max: int | None = None,
         allow_overdraft: bool = False,
         must_exist: bool = True,
+        wide: bool = False,
         request_id: str | None = None,
         request_date: int | None = None,
         timeout: float | None = None,
@@ -203,7 +204,9 @@ class AsyncClient:
 
         It is declined if the payer would be left below min, which is 0 by default, or the payee above max, or if an account is absent.
         """
-        transaction = Transaction().transfer(payer, payee, amount, min=min, max=max, allow_overdraft=allow_overdraft, must_exist=must_exist)
+        transaction = Transaction().transfer(
+            payer, payee, amount, min=min, max=max, allow_overdraft=allow_overdraft, must_exist=must_exist, wide=wide
+        )
         return await self.commit(transaction, request_id=request_id, request_date=request_date, timeout=timeout)
 
     async def commit(

@@ -46,14 +46,14 @@ def key(value: Data) -> bytes:
     return data("a key", value) or refuse("a key", "at least one byte", value)
 
 
-def integer(name: str, value: int) -> int:
+def integer(name: str, value: int, bits: int = 64) -> int:
     if not isinstance(value, int) or isinstance(value, bool):
         refuse(name, "an int", value)
-    return value if -(2**63) <= value < 2**63 else refuse(name, "from -(2**63) to 2**63 - 1", value)
+    return value if value >> (bits - 1) in (0, -1) else refuse(name, f"from -(2**{bits - 1}) to 2**{bits - 1} - 1", value)
 
 
-def optional_integer(name: str, value: int | None) -> int | None:
-    return None if value is None else integer(name, value)
+def optional_integer(name: str, value: int | None, bits: int = 64) -> int | None:
+    return None if value is None else integer(name, value, bits)
 
 
 def flag(name: str, value: bool) -> bool:

@@ -20,6 +20,7 @@ import grpc
 
 from . import _wire_pb2 as wire
 from ._errors import invalid
+from ._results import total_of
 
 # A node that gave no answer is passed over for so many seconds.
 SHUN = 3.0
@@ -50,8 +51,7 @@ class Failure:
     def of(error: wire.Error) -> "Failure":
         """A reason that is newer than this package promises nothing."""
         reason = wire.Error.Reason.Name(error.reason) if error.reason in wire.Error.Reason.values() else "OUTCOME_UNKNOWN"
-        index, total = (getattr(error, name) if error.HasField(name) else None for name in ("index", "total"))
-        return Failure(reason, error.message, index, total)
+        return Failure(reason, error.message, error.index if error.HasField("index") else None, total_of(error))
 
     @property
     def passing(self) -> bool:

@@ -129,9 +129,13 @@ def previous_of(holder: wire.WriteResponse | wire.Change) -> Item | None:
     return item_of(holder.previous) if holder.HasField("previous") else None
 
 
+def total_of(holder: wire.Result | wire.Error) -> int | None:
+    return holder.total if holder.HasField("total") else int(holder.wide_total) if holder.wide_total else None
+
+
 def result_of(result: wire.Result) -> Result:
     item = item_of(result.item) if result.HasField("item") else None
-    return Result(item, [item_of(each) for each in result.items], result.total if result.HasField("total") else None, result.key or None)
+    return Result(item, [item_of(each) for each in result.items], total_of(result), result.key or None)
 
 
 def cursor_of(cursor: wire.Cursor) -> Cursor:

@@ -131,18 +131,22 @@ class Transaction:
         max: int | None = None,
         must_exist: bool = False,
         return_total: bool = False,
+        wide: bool = False,
     ) -> "Transaction":
-        """Adds to a counter, which is decimal text and 0 if absent. If it would be below min or above max, the transaction is declined."""
-        add = wire.Operation.Add(
-            key_bytes=check.key(key),
-            amount=check.integer("the amount", amount),
-            min=check.optional_integer("min", min),
-            max=check.optional_integer("max", max),
-            must_exist=check.flag("must_exist", must_exist),
-            return_total=check.flag("return_total", return_total),
+        """Adds to a counter, which is decimal text and 0 if absent. If it would be below min or above max, the transaction is declined.
+
+        wide takes the counter as one of 128 bits. Once it is beyond 64, every add to it needs that.
+        """
+        key, bits = check.key(key), _bits_of(wide)
+        amount, min, max = (
+            check.integer("the amount", amount, bits),
+            check.optional_integer("min", min, bits),
+            check.optional_integer("max", max, bits),
         )
-        self._branch.add(add=add)
-        return self._wrote(add.key_bytes)
+        self._branch.add(
+            add=_add_of(key, amount, min, max, check.flag("must_exist", must_exist), check.flag("return_total", return_total), wide)
+        )
+        return self._wrote(key)
 
     def transfer(
         self,
@@ -154,11 +158,13 @@ class Transaction:
         max: int | None = None,
         allow_overdraft: bool = False,
         must_exist: bool = True,
+        wide: bool = False,
     ) -> "Transaction":
         """Is two adds. It is declined if the payer would be left below min, which is 0 by default, or the payee above max,
         or if an account is absent."""
-        payer, payee, amount = check.key(payer), check.key(payee), check.integer("the amount", amount)
-        min, max, must_exist = check.optional_integer("min", min), check.optional_integer("max", max), check.flag("must_exist", must_exist)
+        bits, must_exist = _bits_of(wide), check.flag("must_exist", must_exist)
+        payer, payee, amount = check.key(payer), check.key(payee), check.integer("the amount", amount, bits)
+        min, max = check.optional_integer("min", min, bits), check.optional_integer("max", max, bits)
         if amount < 0:
             raise invalid("the amount is negative: exchange the payer and the payee")
         if payer == payee:
@@ -167,8 +173,8 @@ class Transaction:
             min = min or 0
         elif min is not None:
             raise invalid("give either min or allow_overdraft")
-        self._branch.add(add=wire.Operation.Add(key_bytes=payer, amount=-amount, min=min, must_exist=must_exist))
-        self._branch.add(add=wire.Operation.Add(key_bytes=payee, amount=amount, max=max, must_exist=must_exist))
+        self._branch.add(add=_add_of(payer, -amount, min, None, must_exist, False, wide))
+        self._branch.add(add=_add_of(payee, amount, None, max, must_exist, False, wide))
         return self._wrote(payer)
 
     def _wrote(self, key: bytes) -> "Transaction":
@@ -191,6 +197,18 @@ def comparison_of(comparison: Is) -> wire.Comparison:
         modified=check.optional_integer("modified", c.modified),
         exists=c.exists if c.exists is None else check.flag("exists", c.exists),  # type: ignore[arg-type]
     )
+
+
+def _bits_of(wide: bool) -> int:
+    return 128 if check.flag("wide", wide) else 64
+
+
+def _add_of(key: bytes, amount: int, min: int | None, max: int | None, must_exist: bool, total: bool, wide: bool) -> wire.Operation.Add:
+    if not wide:
+        return wire.Operation.Add(key_bytes=key, amount=amount, min=min, max=max, must_exist=must_exist, return_total=total)
+    least, most = (None if bound is None else f"{bound:d}" for bound in (min, max))
+    numbers = wire.Operation.Wide(amount=f"{amount:d}", min=least, max=most)
+    return wire.Operation.Add(key_bytes=key, wide=numbers, must_exist=must_exist, return_total=total)
 
 
 def _span_of(span: Span) -> wire.Span:

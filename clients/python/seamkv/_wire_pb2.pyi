@@ -205,7 +205,7 @@ class EncodedBatch(_message.Message):
     def __init__(self, transactions: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["index", "message", "reason", "replayed", "timestamp", "total"]
+    __slots__ = ["index", "message", "reason", "replayed", "timestamp", "total", "wide_total"]
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ABOVE_MAX: Error.Reason
@@ -234,13 +234,15 @@ class Error(_message.Message):
     TIMESTAMP_TOO_OLD: Error.Reason
     TOTAL_FIELD_NUMBER: _ClassVar[int]
     UNAVAILABLE: Error.Reason
+    WIDE_TOTAL_FIELD_NUMBER: _ClassVar[int]
     index: int
     message: str
     reason: Error.Reason
     replayed: bool
     timestamp: int
     total: int
-    def __init__(self, reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., index: _Optional[int] = ..., total: _Optional[int] = ..., timestamp: _Optional[int] = ..., replayed: bool = ...) -> None: ...
+    wide_total: str
+    def __init__(self, reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., index: _Optional[int] = ..., total: _Optional[int] = ..., timestamp: _Optional[int] = ..., replayed: bool = ..., wide_total: _Optional[str] = ...) -> None: ...
 
 class GetRequest(_message.Message):
     __slots__ = ["at", "key", "key_bytes", "recent"]
@@ -295,7 +297,7 @@ class NowResponse(_message.Message):
 class Operation(_message.Message):
     __slots__ = ["add", "delete", "delete_span", "get", "put", "scan"]
     class Add(_message.Message):
-        __slots__ = ["amount", "key", "key_bytes", "max", "min", "must_exist", "return_total"]
+        __slots__ = ["amount", "key", "key_bytes", "max", "min", "must_exist", "return_total", "wide"]
         AMOUNT_FIELD_NUMBER: _ClassVar[int]
         KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -303,6 +305,7 @@ class Operation(_message.Message):
         MIN_FIELD_NUMBER: _ClassVar[int]
         MUST_EXIST_FIELD_NUMBER: _ClassVar[int]
         RETURN_TOTAL_FIELD_NUMBER: _ClassVar[int]
+        WIDE_FIELD_NUMBER: _ClassVar[int]
         amount: int
         key: str
         key_bytes: bytes
@@ -310,7 +313,8 @@ class Operation(_message.Message):
         min: int
         must_exist: bool
         return_total: bool
-        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., return_total: bool = ..., must_exist: bool = ..., max: _Optional[int] = ...) -> None: ...
+        wide: Operation.Wide
+        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., amount: _Optional[int] = ..., min: _Optional[int] = ..., return_total: bool = ..., must_exist: bool = ..., max: _Optional[int] = ..., wide: _Optional[_Union[Operation.Wide, _Mapping]] = ...) -> None: ...
     class Delete(_message.Message):
         __slots__ = ["key", "key_bytes"]
         KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -351,6 +355,15 @@ class Operation(_message.Message):
         value: str
         value_bytes: bytes
         def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., fields: _Optional[_Iterable[_Union[Operation.Field, _Mapping]]] = ..., key_fields: _Optional[_Iterable[_Union[Operation.Field, _Mapping]]] = ...) -> None: ...
+    class Wide(_message.Message):
+        __slots__ = ["amount", "max", "min"]
+        AMOUNT_FIELD_NUMBER: _ClassVar[int]
+        MAX_FIELD_NUMBER: _ClassVar[int]
+        MIN_FIELD_NUMBER: _ClassVar[int]
+        amount: str
+        max: str
+        min: str
+        def __init__(self, amount: _Optional[str] = ..., min: _Optional[str] = ..., max: _Optional[str] = ...) -> None: ...
     ADD_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     DELETE_SPAN_FIELD_NUMBER: _ClassVar[int]
@@ -423,16 +436,18 @@ class RequestStatusResponse(_message.Message):
     def __init__(self, state: _Optional[_Union[RequestStatusResponse.State, str]] = ..., timestamp: _Optional[int] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ["item", "items", "key", "total"]
+    __slots__ = ["item", "items", "key", "total", "wide_total"]
     ITEMS_FIELD_NUMBER: _ClassVar[int]
     ITEM_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     TOTAL_FIELD_NUMBER: _ClassVar[int]
+    WIDE_TOTAL_FIELD_NUMBER: _ClassVar[int]
     item: Item
     items: _containers.RepeatedCompositeFieldContainer[Item]
     key: str
     total: int
-    def __init__(self, item: _Optional[_Union[Item, _Mapping]] = ..., total: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., key: _Optional[str] = ...) -> None: ...
+    wide_total: str
+    def __init__(self, item: _Optional[_Union[Item, _Mapping]] = ..., total: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., key: _Optional[str] = ..., wide_total: _Optional[str] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
     __slots__ = ["at", "end", "end_bytes", "keys_only", "limit", "page_token", "prefix", "recent", "reverse", "snapshot", "start", "start_bytes"]

@@ -88,6 +88,19 @@ class Cluster(unittest.TestCase):
         with self.fails(DeclinedError, "KEY_EXISTS"):
             self.seam.commit(pay())
 
+    def test_a_wide_counter_has_128_bits(self) -> None:
+        (a, b), ether = self.keys("a b"), 10**18
+        opening = Transaction().put(b, "0").add(a, 30 * ether, wide=True, return_total=True)
+        self.assertEqual(self.seam.commit(opening).results[1].total, 30 * ether)
+        self.seam.transfer(a, b, 10 * ether, wide=True)
+        with self.fails(DeclinedError, "BELOW_MIN", total=20 * ether):
+            self.seam.transfer(a, b, 21 * ether, wide=True)
+        with self.fails(DeclinedError, "NOT_A_COUNTER"):
+            self.seam.transfer(a, b, 1)
+        with self.fails(InvalidError, "INVALID"):
+            self.seam.transfer(a, b, 2**127, wide=True)
+        self.assertEqual(self.values(a, b), [str(20 * ether), str(10 * ether)])
+
     def test_a_hold_is_captured_in_part_and_voided_and_cannot_be_released_early(self) -> None:
         alice, shop, prefix = self.keys("alice shop hold/")
         self.seam.commit(Transaction().put(alice, "100").put(shop, "0"))

@@ -114,7 +114,7 @@ export interface RequestStatus {
 
 const writeOptions = ["requestId", "requestDate", "timeoutMs"] as const;
 const putOptions = [...writeOptions, "when", "returnPrevious"] as const;
-const transferOptions = [...writeOptions, "min", "max", "allowOverdraft", "mustExist"] as const;
+const transferOptions = [...writeOptions, "min", "max", "allowOverdraft", "mustExist", "wide"] as const;
 const readOptions = ["at", "recent", "timeoutMs"] as const;
 
 /** A client of one cluster. Share it among all of a program's calls, so that their transactions go in batches. */
@@ -220,8 +220,8 @@ export class Client {
   /** Moves an amount between two counters. By default it refuses an overdraft and a missing account. */
   async transfer(from: Data, to: Data, amount: Integer, options: WriteOptions & TransferGuards = {}): Promise<Committed> {
     input.only(options, transferOptions);
-    const { min, max, allowOverdraft, mustExist } = options;
-    return this.#commit(new Transaction().transfer(from, to, amount, { min, max, allowOverdraft, mustExist }), options);
+    const { min, max, allowOverdraft, mustExist, wide } = options;
+    return this.#commit(new Transaction().transfer(from, to, amount, { min, max, allowOverdraft, mustExist, wide }), options);
   }
 
   async commit(transaction: Transaction, options: WriteOptions = {}): Promise<Committed> {
@@ -333,10 +333,10 @@ export class Client {
       timestamp: answer.timestamp,
       succeeded: answer.succeeded,
       replayed: answer.replayed && !call.inDoubt,
-      results: answer.results.map(({ item, items, total, key }) => ({
+      results: answer.results.map(({ item, items, total, wideTotal, key }) => ({
         item: optionalItem(item),
         items: items.map((each) => new Item(each)),
-        total,
+        total: wideTotal === undefined ? total : BigInt(wideTotal),
         key,
       })),
     };

@@ -57,16 +57,16 @@ export function key(value: Data): Uint8Array {
   return result.length > 0 ? result : refuse("a key", "at least one byte", value);
 }
 
-export function integer(name: string, value: Integer): bigint {
+export function integer(name: string, value: Integer, bits = 64): bigint {
   if (typeof value !== "bigint" && !Number.isSafeInteger(value)) {
     refuse(name, "a bigint, or a whole number below 2**53", value);
   }
   const result = BigInt(value);
-  return BigInt.asIntN(64, result) === result ? result : refuse(name, "from -(2**63) to 2**63 - 1", value);
+  return BigInt.asIntN(bits, result) === result ? result : refuse(name, `from -(2**${bits - 1}) to 2**${bits - 1} - 1`, value);
 }
 
-export function optionalInteger(name: string, value: Integer | undefined): bigint | undefined {
-  return value === undefined ? undefined : integer(name, value);
+export function optionalInteger(name: string, value: Integer | undefined, bits = 64): bigint | undefined {
+  return value === undefined ? undefined : integer(name, value, bits);
 }
 
 export function flag(name: string, value: boolean | undefined, usually = false): boolean {

@@ -72,7 +72,8 @@ export class Call {
     const { message, detail } = failure;
     const reason = failure.reason;
     if ((declines as readonly Reason[]).includes(reason)) {
-      return Object.assign(new DeclinedError(reason, message), { index: detail?.index, total: detail?.total });
+      const total = detail?.wideTotal === undefined ? detail?.total : BigInt(detail.wideTotal);
+      return Object.assign(new DeclinedError(reason, message), { index: detail?.index, total });
     }
     if (reason === "REQUEST_ID_FORGOTTEN") {
       return new OutcomeUnknownError(reason, message);

@@ -26,6 +26,8 @@ export interface AddGuards {
   mustExist?: boolean;
   /** Puts the total in the operation's result. */
   returnTotal?: boolean;
+  /** Takes the counter as one of 128 bits. Once it is beyond 64, every add to it needs this. */
+  wide?: boolean;
 }
 
 export interface TransferGuards {
@@ -37,8 +39,11 @@ export interface TransferGuards {
   allowOverdraft?: boolean;
   /** Unless this is false, the transfer is declined if either account is absent. */
   mustExist?: boolean;
+  /** As in an add. */
+  wide?: boolean;
 }
 
+type Add = { keyBytes: Uint8Array; amount: bigint; min?: bigint; max?: bigint; mustExist: boolean; returnTotal?: boolean };
 type Operation = MessageInitShape<typeof wire.OperationSchema>;
 
 /** Happens wholly, at one timestamp, or not at all. Conditions and reads see the state just before it. */
@@ -124,25 +129,24 @@ export class Transaction {
 
   /** Adds to a counter, which is decimal text and 0 if absent. */
   add(key: Data, amount: Integer, guards: AddGuards = {}): this {
-    input.only(guards, ["min", "max", "mustExist", "returnTotal"]);
-    const value = {
-      keyBytes: input.key(key),
-      amount: input.integer("the amount", amount),
-      min: input.optionalInteger("min", guards.min),
-      max: input.optionalInteger("max", guards.max),
-      mustExist: input.flag("mustExist", guards.mustExist),
-      returnTotal: input.flag("returnTotal", guards.returnTotal),
-    };
-    return this.#then({ case: "add", value }, value.keyBytes);
+    input.only(guards, ["min", "max", "mustExist", "returnTotal", "wide"]);
+    const bits = bitsOf(guards);
+    const [min, max] = [input.optionalInteger("min", guards.min, bits), input.optionalInteger("max", guards.max, bits)];
+    const [mustExist, returnTotal] = [input.flag("mustExist", guards.mustExist), input.flag("returnTotal", guards.returnTotal)];
+    return this.#add(
+      { keyBytes: input.key(key), amount: input.integer("the amount", amount, bits), min, max, mustExist, returnTotal },
+      bits,
+    );
   }
 
   /** Is two adds. By default it refuses an overdraft and a missing account. */
   transfer(from: Data, to: Data, amount: Integer, guards: TransferGuards = {}): this {
-    input.only(guards, ["min", "max", "allowOverdraft", "mustExist"]);
-    const [payer, payee, sum] = [input.key(from), input.key(to), input.integer("the amount", amount)];
+    input.only(guards, ["min", "max", "allowOverdraft", "mustExist", "wide"]);
+    const bits = bitsOf(guards);
+    const [payer, payee, sum] = [input.key(from), input.key(to), input.integer("the amount", amount, bits)];
     const mustExist = input.flag("mustExist", guards.mustExist, true);
     const overdraft = input.flag("allowOverdraft", guards.allowOverdraft);
-    const [min, max] = [input.optionalInteger("min", guards.min), input.optionalInteger("max", guards.max)];
+    const [min, max] = [input.optionalInteger("min", guards.min, bits), input.optionalInteger("max", guards.max, bits)];
     if (sum < 0n) {
       throw invalid("the amount is negative: exchange the payer and the payee");
     }
@@ -152,9 +156,17 @@ export class Transaction {
     if (overdraft && min !== undefined) {
       throw invalid("give either min or allowOverdraft");
     }
-    const debit = { keyBytes: payer, amount: -sum, min: overdraft ? undefined : (min ?? 0n), mustExist };
-    this.#then({ case: "add", value: debit }, payer);
-    return this.#then({ case: "add", value: { keyBytes: payee, amount: sum, max, mustExist } });
+    this.#add({ keyBytes: payer, amount: -sum, min: overdraft ? undefined : (min ?? 0n), mustExist }, bits);
+    return this.#add({ keyBytes: payee, amount: sum, max, mustExist }, bits);
+  }
+
+  #add(add: Add, bits: number): this {
+    if (bits === 64) {
+      return this.#then({ case: "add", value: add }, add.keyBytes);
+    }
+    const { amount, min, max, ...rest } = add;
+    const wide = { amount: `${amount}`, min: min?.toString(), max: max?.toString() };
+    return this.#then({ case: "add", value: { ...rest, wide } }, add.keyBytes);
   }
 
   /** @internal Returns a copy, which later calls do not change. */
@@ -168,6 +180,10 @@ export class Transaction {
     this.firstWritten ??= written;
     return this;
   }
+}
+
+function bitsOf({ wide }: { wide?: boolean }): number {
+  return input.flag("wide", wide) ? 128 : 64;
 }
 
 function spanOf(span: Span): ReturnType<typeof input.span> {

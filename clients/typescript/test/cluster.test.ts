@@ -316,3 +316,15 @@ test("of a capture and an expiry, only one gets the money", async () => {
   }
   assert.deepEqual(await values(alice, shop), [`${1_000_000 - captured}`, `${captured}`]);
 });
+
+test("a wide counter has 128 bits", async () => {
+  const key = space();
+  const [a, b, ether] = [key("a"), key("b"), 10n ** 18n];
+  const opening = new Transaction().put(b, "0").add(a, 30n * ether, { wide: true, returnTotal: true });
+  assert.equal((await seam.commit(opening)).results[1]?.total, 30n * ether);
+  await seam.transfer(a, b, 10n * ether, { wide: true });
+  await assert.rejects(seam.transfer(a, b, 21n * ether, { wide: true }), { reason: "BELOW_MIN", total: 20n * ether });
+  await assert.rejects(seam.transfer(a, b, 1n), { reason: "NOT_A_COUNTER" });
+  await assert.rejects(seam.transfer(a, b, 2n ** 127n, { wide: true }), { name: "InvalidError" });
+  assert.deepEqual(await values(a, b), [`${20n * ether}`, `${10n * ether}`]);
+});

@@ -37,7 +37,7 @@ func (s *service) transfer(ctx context.Context, r *apipb.TransferRequest) (*apip
 	}
 	got, err := s.c.Commit(ctx, client.NewTxn().Counted().Transfer(from, to, amount, floorOf(r.Min), ceilingOf(r.Max), onlyIf(r.MustExist, client.MustExist())), id)
 	if leg, ok := errors.AsType[*client.LegError](err); ok {
-		return nil, failureAt(leg.Key, leg.Total, got.Timestamp, leg.Err)
+		return nil, failureOfLeg(leg, got.Timestamp)
 	} else if err != nil {
 		return nil, failureOf(err)
 	}
@@ -167,11 +167,20 @@ func (t *transaction) add(operation *apipb.Operation) {
 		span := t.span(op.DeleteSpan)
 		t.txn.DeleteSpan(span.Start, span.End)
 	case *apipb.Operation_Add_:
-		add := op.Add
-		t.txn.Add(t.key("key", add.Key, add.KeyBytes), t.amount(add.Amount), floorOf(add.Min), ceilingOf(add.Max),
-			onlyIf(add.ReturnTotal, client.WithTotal()), onlyIf(add.MustExist, client.MustExist()))
+		t.addTo(op.Add)
 	default:
 		t.refuse("an operation needs one of get, put, delete, add, scan and delete_span")
+	}
+}
+
+func (t *transaction) addTo(add *apipb.Operation_Add) {
+	key, total, exists := t.key("key", add.Key, add.KeyBytes), onlyIf(add.ReturnTotal, client.WithTotal()), onlyIf(add.MustExist, client.MustExist())
+	if w := add.Wide; w == nil {
+		t.txn.Add(key, t.amount(add.Amount), floorOf(add.Min), ceilingOf(add.Max), total, exists)
+	} else if add.Amount == nil && add.Min == nil && add.Max == nil {
+		t.txn.AddWide(key, t.wide("amount", &w.Amount), t.wide("min", w.Min), t.wide("max", w.Max), total, exists)
+	} else {
+		t.refuse(`an add with "wide" has its amount, min and max there`)
 	}
 }
 
@@ -237,7 +246,7 @@ func outcomeOf(r *apipb.Transaction, got client.TxnResult, err error) *apipb.Bat
 	case leg.Err == client.ErrConditionFailed && len(r.Otherwise) > 0:
 		ran, firstLeg = r.Otherwise, firstOtherwise
 	default:
-		declined, index := failureAt(leg.Key, leg.Total, got.Timestamp, leg.Err).detail, leg.Leg
+		declined, index := failureOfLeg(leg, got.Timestamp).detail, leg.Leg
 		if index >= firstLeg {
 			index -= firstLeg
 		}
@@ -253,7 +262,9 @@ func outcomeOf(r *apipb.Transaction, got client.TxnResult, err error) *apipb.Bat
 
 func resultOf(op *apipb.Operation, leg client.LegResult) *apipb.Result {
 	result := new(apipb.Result)
-	if op.GetAdd().GetReturnTotal() {
+	if leg.WideTotal != nil {
+		result.WideTotal = new(leg.WideTotal.String())
+	} else if op.GetAdd().GetReturnTotal() {
 		result.Total = new(leg.Total)
 	} else if op.GetGet() != nil && leg.Found {
 		result.Item = itemOf(leg.Item)

@@ -1,8 +1,10 @@
 package publicapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/http"
 	"strings"
 
@@ -105,9 +107,10 @@ func failureOf(err error) failure {
 	return fail(apipb.Error_OUTCOME_UNKNOWN, "%v", err)
 }
 
-// failureAt is failureOf for what happened at a key, whose counter was total at a timestamp.
-func failureAt(key []byte, total, timestamp int64, err error) failure {
+// failureOfLeg is failureOf for what happened at a key, at a timestamp.
+func failureOfLeg(leg *client.LegError, timestamp int64) failure {
 	var f failure
+	key, err, total := leg.Key, leg.Err, cmp.Or(leg.WideTotal, big.NewInt(leg.Total))
 	switch {
 	case errors.Is(err, client.ErrReadsTooLarge):
 		return fail(apipb.Error_READS_TOO_LARGE, "%v", err)
@@ -122,6 +125,10 @@ func failureAt(key []byte, total, timestamp int64, err error) failure {
 	default:
 		return failureOf(fmt.Errorf("key %q: %w", key, err))
 	}
-	f.detail.Total, f.detail.Timestamp = &total, &timestamp
+	if f.detail.Timestamp = &timestamp; leg.WideTotal != nil {
+		f.detail.WideTotal = new(total.String())
+	} else {
+		f.detail.Total = &leg.Total
+	}
 	return f
 }

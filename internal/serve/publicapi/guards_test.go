@@ -77,7 +77,7 @@ func TestNewGuardsAwaitTheUpgrade(t *testing.T) {
 	c := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMaxVersion = int64(most) }})
 	requests := []string{
 		payWhen(`"before":` + future), `add {"key":"b","amount":1,"max":10}`, `transfer {"from":"a","to":"b","amount":1,"max":10}`,
-		`commit {"operations":[{"put":{"key_fields":[{"text":"t/"},{"commit_time":true}],"value":""}}]}`,
+		`commit {"operations":[{"put":{"key_fields":[{"text":"t/"},{"commit_time":true}],"value":""}}]}`, `commit {"operations":[{"add":{"key":"b","wide":{"amount":"1"}}}]}`,
 	}
 	for _, r := range requests {
 		c.play(r, `503 "reason":"REFUSED"`, r, `503 and then \"seam upgrade\"`)
@@ -166,5 +166,44 @@ func TestPayrollIsOneTransaction(t *testing.T) {
 		`request-status?request_id=may&transaction=true`, `200 APPLIED`,
 		`get?key=firm`, `200 "value":"905"`,
 		`scan?prefix=s/4094/`, `200 "value":"1"`,
+	)
+}
+
+func TestWideAddsHave128Bits(t *testing.T) {
+	const tenEther, most = "10000000000000000000", "170141183460469231731687303715884105727"
+	add := func(key, wide string) string {
+		return `{"add":{"key":"` + key + `","return_total":true,"wide":{` + wide + `}}}`
+	}
+	pay := func(id, amount, bounds string) string {
+		return `commit {"request_id":"` + id + `","balanced":true,"operations":[` + add("a", `"amount":"-`+amount+`"`) + "," + add("b", `"amount":"`+amount+`"`+bounds) +
+			`,{"put":{"key":"line","fields":[{"balance_of":"a"}]}}]}`
+	}
+	one := func(operations ...string) string {
+		return `commit {"operations":[` + strings.Join(operations, ",") + `]}`
+	}
+	start(t, testcluster.Config{Nodes: 1}).play(
+		`add {"key":"b","amount":7}`, `200 total`,
+		pay("1", tenEther, ""), `200 "wide_total":"-10000000000000000000"},{"items":[],"wide_total":"10000000000000000007"}`,
+		pay("1", tenEther, ""), `200 "replayed":true,"results":[{"items":[],"wide_total":"-10000000000000000000"}`,
+		pay("1", tenEther+"0", ""), `400 REQUEST_ID_REUSED`,
+		`get?key=line`, `200 "value":"-10000000000000000000"`,
+		pay("2", "1", `,"max":"`+tenEther+`"`), `422 "replayed":false,"wide_total":"10000000000000000007"`,
+		pay("3", "1", `,"min":"`+most+`"`), `422 holds 10000000000000000007, and would be left below`,
+		pay("4", most, ""), `422 "reason":"OVERFLOW"`,
+		`add {"key":"b","amount":1}`, `422 NOT_A_COUNTER`,
+		`transfer {"from":"b","to":"c","amount":1}`, `422 NOT_A_COUNTER`,
+		one(add("c", `"amount":"`+most+`"`), add("c", `"amount":"-`+most+`"`)), `200 "wide_total":"`+most+`"},{"items":[],"wide_total":"0"}`,
+		`put {"key":"text","value":"1_0"}`, `200 found`,
+		one(add("c", `"amount":"1"`), add("text", `"amount":"1"`)), `422 NOT_A_COUNTER`,
+
+		one(add("c", `"amount":"170141183460469231731687303715884105728"`)), `400 must be a whole number`,
+		one(add("c", `"amount":"1.5"`)), `400 must be a whole number`,
+		one(add("c", ``)), `400 must be a whole number`,
+		one(add("c", `"amount":"1","min":""`)), `400 must be a whole number`,
+		one(add("c", `"amount":"1","min":"2","max":"1"`)), `400 above the maximum`,
+		one(`{"add":{"key":"c","min":0,"wide":{"amount":"-1"}}}`), `400 has its amount, min and max there`,
+		one(add("c", `"amount":"1"`), `{"add":{"key":"c","amount":1}}`), `400 some are not`,
+		`commit {"balanced":true,"operations":[`+add("c", `"amount":"`+tenEther+`"`)+`]}`, `400 sum to `+tenEther,
+		`get?key=c`, `200 "value":"0"`,
 	)
 }

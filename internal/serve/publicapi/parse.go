@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math/big"
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/txn/cell"
 )
 
 // A parser reads the fields of a request, and keeps the first mistake. Every key passes through it, and is
@@ -81,6 +83,18 @@ func (p *parser) amount(amount *int64) int64 {
 		return 0
 	}
 	return *amount
+}
+
+// wide returns nil for a field that is not set.
+func (p *parser) wide(name string, text *string) *big.Int {
+	if text == nil {
+		return nil
+	}
+	n := cell.ParseWide(*text)
+	if n == nil {
+		p.refuse("the wide %q must be a whole number from -2^127 to 2^127 - 1, and is %.50q", name, *text)
+	}
+	return n
 }
 
 func (p *parser) span(s *apipb.Span) keys.Span {

@@ -55,7 +55,7 @@ func (s *service) Add(ctx context.Context, r *apipb.AddRequest) (*apipb.AddRespo
 	}
 	got, err := s.c.Add(ctx, key, amount, floorOf(r.Min), ceilingOf(r.Max), id)
 	if err != nil {
-		return nil, failureAt(key, got.Total, got.Timestamp, err)
+		return nil, failureOfLeg(&client.LegError{Key: key, Total: got.Total, Err: err}, got.Timestamp)
 	}
 	return &apipb.AddResponse{Timestamp: got.Timestamp, Total: got.Total}, nil
 }

@@ -35,7 +35,7 @@ var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepa
 var outside = map[string]string{
 	"client":          "api/seampb client net/certs cluster/directory net/frame base/hedge base/keys base/prefetch client/retry client/scan client/feed client/idle base/sleep net/socket txn/plan client/witness txn/cell",
 	"serve/etcdapi":   "api/seampb client net/certs base/keys base/memory net/rpc base/sleep txn/cell",
-	"serve/publicapi": "api/apipb api/seampb client serve/meter net/certs base/keys base/memory net/rpc base/sleep",
+	"serve/publicapi": "api/apipb api/seampb client serve/meter txn/cell net/certs base/keys base/memory net/rpc base/sleep",
 	"api/apipb":       "",
 	"ops/admin":       "api/seampb storage/backup cluster/directory base/hedge membership/inquiry base/keys ops/restore kv/salvage base/sleep",
 	"ops/restore":     "api/seampb storage/backup base/keys",

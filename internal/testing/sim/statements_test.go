@@ -45,6 +45,13 @@ func lineOf(account, id string, number seampb.Placeholder_Kind, suffix string) *
 	}}
 }
 
+func numberOf(wide string) (n int64) {
+	_, _ = fmt.Sscan(wide, &n) // none is 0
+	return n
+}
+
+func deltaOf(s *seampb.Step) int64 { return s.Delta + numberOf(s.Wide.GetDelta()) }
+
 func (b *bank) account() string {
 	return string(bankAccounts[b.rnd.IntN(1+b.rnd.IntN(len(bankAccounts)))])
 }
@@ -58,6 +65,10 @@ func (b *bank) payment(id string) *seampb.Txn {
 		t.Then[0].Delta, t.Then[0].Ceiling = amount/4, new(int64(bankCeiling))
 	}
 	for _, add := range t.Then {
+		if b.chance(0.1) {
+			add.Wide = &seampb.Wide{Delta: fmt.Sprint(add.Delta), Floor: fmt.Sprint(-bankCeiling), Ceiling: fmt.Sprint(bankCeiling)}
+			add.Delta, add.Floor, add.Ceiling = 0, nil, nil
+		}
 		if b.chance(0.8) {
 			t.Then = append(t.Then, lineOf(string(add.Key), id, seampb.Placeholder_SEQUENCE, pick(b.Cluster, "", "", "", "/"+id)))
 		}
@@ -151,15 +162,15 @@ func (b *bank) judge() {
 		if d := r.Decline; d != nil {
 			b.counts.note("declined as " + d.Reason.String())
 			if at := items[string(d.Key)].GetModified(); d.Reason == seampb.Decline_EXISTS && (at == 0 || at >= r.Timestamp) ||
-				d.Reason == seampb.Decline_ABOVE_CEILING && d.Counter+e.Then[d.Step].Delta <= bankCeiling {
+				d.Reason == seampb.Decline_ABOVE_CEILING && d.Counter+numberOf(d.WideCounter)+deltaOf(e.Then[d.Step]) <= bankCeiling {
 				b.Failf("{%v} was declined with {%v}", e.Txn, r)
 			}
 		}
 		for i, got := range r.Branch.Steps {
 			switch s := e.Then[i]; s.Kind {
 			case seampb.Step_ADD:
-				totals[string(s.Key)], versions[string(s.Key)] = totals[string(s.Key)]+s.Delta, versions[string(s.Key)]+1
-				deltas[fmt.Sprintf("%s %d", s.Key, number)] = s.Delta
+				totals[string(s.Key)], versions[string(s.Key)] = totals[string(s.Key)]+deltaOf(s), versions[string(s.Key)]+1
+				deltas[fmt.Sprintf("%s %d", s.Key, number)] = deltaOf(s)
 			case seampb.Step_PUT:
 				key := string(s.Key)
 				if s.ComputesKey() {

@@ -52,7 +52,7 @@ func (p *Plan) Quiet(leg int) (a Adding, ok bool) {
 
 func (a *Adding) take(s *seampb.Step) bool {
 	small := func(n int64) bool { return -mostQuiet <= n && n <= mostQuiet }
-	if a.Net += s.Delta; s.Kind != seampb.Step_ADD || s.Ceiling != nil || !small(s.Delta) || !small(a.Net) {
+	if a.Net += s.Delta; s.Kind != seampb.Step_ADD || s.Ceiling != nil || s.Wide != nil || !small(s.Delta) || !small(a.Net) {
 		return false
 	}
 	if s.Floor != nil {

@@ -38,10 +38,13 @@ func digestOf(t *seampb.Txn) uint64 {
 	for _, steps := range [...][]*seampb.Step{t.Then, t.Otherwise} {
 		for _, s := range steps {
 			// What later versions added to a step counts only if it is used, so older records still match.
-			options := flag(s.WantValue) | flag(s.MustExist)<<1 | int64(len(s.Placeholders))<<2 | flag(s.Ceiling != nil)<<32
+			options := flag(s.WantValue) | flag(s.MustExist)<<1 | int64(len(s.Placeholders))<<2 | flag(s.Ceiling != nil)<<32 | flag(s.Wide != nil)<<33
 			b = appendNumbers(appendExtent(b, s.Key, s.End), int64(s.Kind), s.Delta, flag(s.Floor != nil), s.GetFloor(), options, hashOf(s.Value))
 			if s.Ceiling != nil {
 				b = appendNumbers(b, *s.Ceiling)
+			}
+			if w := s.Wide; w != nil {
+				b = appendNumbers(b, int64(xxhash.Sum64String(w.Delta+" "+w.Floor+" "+w.Ceiling)))
 			}
 			for _, h := range s.Placeholders {
 				b = appendNumbers(b, int64(h.GetKind())|flag(h.GetInKey())<<8, int64(h.GetOffset()), hashOf(h.GetKey()))

@@ -4,6 +4,7 @@ package plan
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -60,6 +61,7 @@ type Plan struct {
 	others uint32
 	// computes is set if some key is computed, and stamps if one has the commit time.
 	hasSpans, computes, stamps bool
+	wide                       bool
 	// byKey has, counted from 1, the last leg of each key. It is nil while there are few.
 	byKey map[string]int32
 
@@ -74,6 +76,7 @@ type Leg struct {
 	// Writes is set if some branch changes it.
 	Writes        bool
 	adds, touches bool
+	wide          bool
 	report        report
 	// lastWrite counts from 1 to the last step that changes it, and alike to the leg before it that has the same Key.
 	lastWrite, alike int32
@@ -106,6 +109,7 @@ type step struct {
 	block uint32
 	// earlier is the leg's lastWrite before this step.
 	earlier int32
+	wide    *wideAdd
 	// It runs if every block listed here succeeds, and every one that is listed negated fails.
 	guard []int32
 }
@@ -151,7 +155,7 @@ func (p *Plan) Make(t *seampb.Txn) error {
 	}
 	if err := p.checkSizes(); err != nil {
 		return err
-	} else if err := p.checkWrittenOnce(); err != nil {
+	} else if err := cmp.Or(p.checkWideValues(), p.checkWrittenOnce()); err != nil {
 		return err
 	}
 	if p.Size += int(p.placeholders) * maxDigits; len(t.RequestId) > 0 {
@@ -294,6 +298,11 @@ func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 			continue
 		}
 		l := &p.Legs[leg]
+		if s.Kind == seampb.Step_ADD {
+			if err := p.addWide(&p.steps[number], l); err != nil {
+				return err
+			}
+		}
 		p.steps[number].leg, l.report = leg, max(l.report, p.reportOf(s))
 		l.Writes, l.adds = l.Writes || s.Kind != seampb.Step_READ, l.adds || s.Kind == seampb.Step_ADD
 		if l.touches = l.touches || s.Kind == seampb.Step_TOUCH; s.Kind != seampb.Step_READ {
@@ -311,7 +320,7 @@ func checkStep(s *seampb.Step) error {
 		return invalid("only a read or a delete can be of a span")
 	case (s.Floor != nil || s.Ceiling != nil) && s.Kind != seampb.Step_ADD:
 		return invalid("only an add takes a floor or a ceiling")
-	case s.Delta != 0 && s.Kind != seampb.Step_ADD, len(s.Value) > 0 && s.Kind != seampb.Step_PUT:
+	case (s.Delta != 0 || s.Wide != nil) && s.Kind != seampb.Step_ADD, len(s.Value) > 0 && s.Kind != seampb.Step_PUT:
 		return invalid("only an add takes a delta, and only a put a value")
 	case s.MustExist && s.Kind != seampb.Step_ADD:
 		return invalid("only an add can require that its key exists")

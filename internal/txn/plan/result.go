@@ -18,8 +18,8 @@ type reader struct {
 	decline     *seampb.Decline
 	block, step uint32
 	depth       uint32
-	// keys counts the outcome's that have been given out.
-	keys int
+	// keys and totals count the outcome's that have been given out.
+	keys, totals int
 	// added has, for each leg that reports, the sum of its adds so far.
 	added []int64
 }
@@ -93,8 +93,11 @@ func (r *reader) results(steps []*seampb.Step) []*seampb.StepResult {
 		default:
 			r.report(number, result)
 		}
+		if s.Wide != nil && s.Kind == seampb.Step_ADD {
+			result.Total, result.WideTotal = 0, r.wideTotal(number)
+		}
 		if b := r.obstacle; b != nil && b.Step == number {
-			r.decline = &seampb.Decline{Reason: b.Reason, Key: s.Key, Step: uint32(i), Counter: b.Counter, Before: result.Before, Depth: r.depth}
+			r.decline = &seampb.Decline{Reason: b.Reason, Key: s.Key, Step: uint32(i), Counter: b.Counter, Before: result.Before, Depth: r.depth, WideCounter: result.WideTotal}
 			if result.Key != nil {
 				r.decline.Key = result.Key
 			}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math/big"
 	"slices"
 	"strconv"
 
@@ -30,6 +31,7 @@ type Run struct {
 type legRun struct {
 	// counter has the adds so far.
 	counter cell.Counter
+	wide    *big.Int
 	// version is the key's before the transaction.
 	version int64
 	live    bool
@@ -91,7 +93,9 @@ func (r *Run) See(leg int, key []byte, c *cell.Cell) {
 		return
 	}
 	r.try(l.checks, c)
-	if found.live, found.version = c.Live(), c.Version; l.adds {
+	if found.live, found.version = c.Live(), c.Version; l.wide {
+		found.wide = c.Wide()
+	} else if l.adds {
 		found.counter = c.Counter()
 	}
 	if l.touches {
@@ -197,6 +201,8 @@ func (r *Run) take(s step) (_ seampb.Decline_Reason, counter int64) {
 		return seampb.Decline_EXISTS, 0
 	} else if s.Kind != seampb.Step_ADD {
 		return seampb.Decline_UNSPECIFIED, 0
+	} else if s.wide != nil {
+		return r.takeWide(s, l), 0
 	}
 	reason := l.counter.Add(s.Delta, s.Floor, s.Ceiling)
 	return reason, l.counter.Total
@@ -214,7 +220,7 @@ func (r *Run) Change(leg int, room *[]byte) (_ seampb.Step_Kind, value []byte) {
 	s, from := r.legs[leg].effect, len(*room)
 	switch {
 	case s.GetKind() == seampb.Step_ADD:
-		*room = r.legs[leg].counter.Append(*room)
+		*room = r.legs[leg].appendTotal(*room)
 	case s.GetKind() != seampb.Step_PUT:
 		return s.GetKind(), nil
 	case len(s.Placeholders) == len(r.plan.Legs[leg].numbers):
@@ -222,7 +228,7 @@ func (r *Run) Change(leg int, room *[]byte) (_ seampb.Step_Kind, value []byte) {
 	default:
 		var done uint32
 		for _, h := range s.Placeholders[len(r.plan.Legs[leg].numbers):] {
-			*room, done = strconv.AppendInt(append(*room, s.Value[done:h.Offset]...), r.fill(h), 10), h.Offset
+			*room, done = r.fill(append(*room, s.Value[done:h.Offset]...), h), h.Offset
 		}
 		*room = append(*room, s.Value[done:]...)
 	}
@@ -248,13 +254,20 @@ func (r *Run) Place(key []byte, piece bool) (place uint32) {
 	return place
 }
 
-func (r *Run) fill(h *seampb.Placeholder) int64 {
+func (r *Run) fill(to []byte, h *seampb.Placeholder) []byte {
 	if h.Kind == seampb.Placeholder_COMMIT_TIME {
-		return r.Outcome.Timestamp
+		return strconv.AppendInt(to, r.Outcome.Timestamp, 10)
 	}
 	leg := &r.legs[r.plan.KeyLeg(h.Key)]
 	if h.Kind == seampb.Placeholder_BALANCE {
-		return leg.counter.Total
+		return leg.appendTotal(to)
 	}
-	return leg.version + 1
+	return strconv.AppendInt(to, leg.version+1, 10)
+}
+
+func (l *legRun) appendTotal(to []byte) []byte {
+	if l.wide != nil {
+		return l.wide.Append(to, 10)
+	}
+	return l.counter.Append(to)
 }
