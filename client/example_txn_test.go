@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"time"
 
 	"github.com/seamkv/seam/client"
 )
@@ -97,4 +98,51 @@ func ExampleTxn_PutEntry() {
 	r, err := c.Get(ctx, entry)
 	fmt.Println(string(r.Value), err)
 	// Output: 2: rent, leaving 29 <nil>
+}
+
+// Lines sort in the order of their payments, so one reverse scan gives the latest page.
+func ExampleTxn_PutLine() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+	till, bank := []byte("balance/till"), []byte("balance/till's bank")
+	for _, amount := range []int64{5, 20, 7} {
+		txn := client.NewTxn().Balanced().Transfer(bank, till, amount).PutLine(
+			[]client.Field{client.Text("lines/till/"), client.SequenceOf(till)},
+			[]client.Field{client.Text(fmt.Sprint("got ", amount, ", making ")), client.BalanceOf(till)})
+		if _, err := c.Commit(ctx, txn); err != nil {
+			log.Fatal(err)
+		}
+	}
+	page, err := c.Scan(ctx, []byte("lines/till/"), []byte("lines/till0"), client.Reverse(), client.Limit(2))
+	if err != nil {
+		log.Fatal(err)
+	}
+	for _, line := range page.Items {
+		fmt.Printf("%s %s\n", line.Key, line.Value)
+	}
+	// Output:
+	// lines/till/0000000000000000003 got 7, making 32
+	// lines/till/0000000000000000002 got 20, making 25
+}
+
+// A hold that has expired can be released, and no longer captured.
+func ExampleTxn_IfCommitTime() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+	guest, hotel, expiry := []byte("balance/guest"), []byte("balance/hotel"), c.Now()-int64(time.Second)
+	hold := fmt.Appendf(nil, "hold/%d/room-12/%s", expiry, guest)
+	if _, err := c.Commit(ctx, client.NewTxn().Transfer(guest, hold, 80)); err != nil {
+		log.Fatal(err)
+	}
+
+	capture := client.NewTxn().IfCommitTime(client.Before(expiry)).Transfer(hold, hotel, 30, client.Floor(0))
+	_, err := c.Commit(ctx, capture)
+	fmt.Println("capture:", err)
+
+	release := client.NewTxn().IfCommitTime(client.NotBefore(expiry)).Delete(hold, client.If(client.ValueIs([]byte("80")))).Add(guest, 80)
+	_, err = c.Commit(ctx, release)
+	fmt.Println("release:", err)
+	// Output:
+	// capture: leg 0, on the commit time: condition failed
+	// release: <nil>
 }

@@ -209,7 +209,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P241 | A computed key has its own transaction's sequence number or timestamp, overwrites nothing, stays within the caller's certificate, and is the same in every repeat's answer. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestComputedKeysSortAndNeverOverwrite`*, *`TestComputedKeyStaysWithinTheCertificate`* |
 | P242 | No node ignores a `max`, a commit time or a computed key. Until `seam upgrade` they are refused. | `upgrade`; *`TestNewGuardsAwaitTheUpgrade`* |
 | P243 | A capture and the release of an expired hold never get the same money. | The packages' tests |
-| P244 | A transaction of 8,192 keys happens wholly or not at all. | *`TestPayrollIsOneTransaction`* |
+| P244 | A transaction of 8,192 keys happens wholly or not at all. A wide add is exact to 128 bits, and no other add takes or returns a total beyond 64. | *`TestPayrollIsOneTransaction`*, *`TestWideAddsHave128Bits`*, *`TestStatementsComeOutInOrder`* |
 | P221 | A cursor keeps its span's history, and no other, until it is advanced, dropped or expired. Only its creator and an admin can change it. | `archive`; *`TestStormsWithCursors`*, *`TestMergeKeepsToTheGCLimit`*, *`TestCursorKeepsOnlyItsPrefixForItsReader`* |
 | P290 | With four nodes or more, a clean stop and a reboot stop no range, whenever another node dies. With three, that holds once the other is down. An image of the stop is an old disk. | `second-failure`; *`clean_stop_proves_itself`*, *`TestCleanRebootsBesideADeadNodeStopNoRange`*, *`TestImageOfACleanStopIsAnOldDisk`* |
 | P291 | While a dead node is being replaced, its fellows may lose power. If it returns first, it votes again without a copy. If a fellow is lost first, a salvage keeps every write. | `second-failure`; *`dead_voter_is_dropped_early`*, the simulator's rehearsals |

@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
+	"github.com/seamkv/seam/internal/txn/plan"
 )
 
 var statementSeeds = flag.Int("statement-seeds", 8, "how many storms the statements go through")
@@ -83,6 +84,15 @@ func (b *bank) payment(id string) *seampb.Txn {
 	return t
 }
 
+// payroll is a payment that also writes more keys than a transaction with a span may.
+func (b *bank) payroll(id string) *seampb.Txn {
+	t := b.payment(id)
+	for i := range 2 * plan.MaxLegs {
+		t.Then = append(t.Then, &seampb.Step{Kind: seampb.Step_PUT, Key: fmt.Appendf(nil, "%c-%s-%d", 'a'+i%10, id, i), Value: []byte(id)})
+	}
+	return t
+}
+
 // intrusion takes a key that some line may soon want, or locks a whole statement.
 func (b *bank) intrusion(id string) *seampb.Txn {
 	line := lineOf(b.account(), id, seampb.Placeholder_SEQUENCE, "")
@@ -128,6 +138,8 @@ func (b *bank) work() {
 		switch id := fmt.Sprint(len(b.entries)); {
 		case len(b.entries) > 0 && b.chance(0.1):
 			b.send(pick(b.Cluster, b.entries[max(len(b.entries)-20, 0):]...))
+		case b.chance(0.003):
+			b.enter(b.payroll(id))
 		case b.chance(0.05):
 			b.enter(b.intrusion(id))
 		default:
