@@ -41,7 +41,7 @@ func viewBackups(jobs []*seampb.BackupJob, at time.Time) []backupView {
 	for _, j := range jobs {
 		v := backupView{To: j.To, Error: j.Error}
 		if j.Latest != 0 {
-			v.Age = new(max(at.Sub(time.Unix(0, j.Latest)), 0).Seconds())
+			v.Age = new(max(at.Sub(time.Unix(0, j.Covered())), 0).Seconds())
 		}
 		views = append(views, v)
 	}
