@@ -33,13 +33,16 @@ import (
 type urge byte
 
 const (
-	whileBusy urge = iota
+	// The store is busy, and its disk has room for as much again.
+	whileRoomy urge = iota
+	whileBusy
 	whileQuiet
 	whilePressed
 )
 
 // A tally is due once one part in tallyAt of the store may be dead. A file is emptied if one part in emptiedAt of it is.
 var urges = [...]struct{ tallyAt, emptiedAt int64 }{
+	whileRoomy:   {3, 2},
 	whileBusy:    {6, 3},
 	whileQuiet:   {deletedWorthCompacting, 16},
 	whilePressed: {pressedWorthCompacting, pressedWorthCompacting},
@@ -115,22 +118,24 @@ func (g *gathering) recall(note []byte) {
 // gatherIfDue is told how much the engine has been given in this run.
 func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 	g, u := &e.gathering, whileBusy
+	if e.values.Count() == 0 {
+		return nil
+	}
+	all, _ := e.space.weighTables()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if e.space.lacks(pressedBelow) {
 		u = whilePressed
 	} else if written-g.written <= e.opts.MemTableBytes/8 {
 		u = whileQuiet
+	} else if e.space.room() > all {
+		u = whileRoomy
 	}
 	g.written = written
 	dead, files := g.dead.Load()-g.chosenDead(), int64(e.values.Count())
 	if uint32(u) <= g.tallied.Load() {
 		dead -= g.spared.Load()
 	}
-	if files == 0 {
-		return nil
-	}
-	all, _ := e.space.weighTables()
 	enough := max(all/urges[u].tallyAt, e.opts.MemTableBytes/256)
 	cluttered := len(g.chosen) == 0 && files >= g.files.Load()+max(manyFiles, files/8)
 	if min(dead, e.values.Bytes()) >= enough || cluttered {
@@ -341,12 +346,17 @@ type piece struct {
 	// copies is nil once the tables may point to them.
 	copies *valuefile.Writer
 	// Each of moves has a stored key, and its pointer before and after.
-	moves   buffer.Changes
+	moves buffer.Changes
+	// ingests is how many there had been before the old pointers were read.
+	ingests uint64
 	emptied []valuefile.Info
 	paths   []string
 }
 
 func (p *piece) copyFrom(from, end []byte, files map[uint32]*usage) (next []byte, err error) {
+	p.e.flusher.mu.Lock()
+	p.ingests = p.e.receipts.ingests
+	p.e.flusher.mu.Unlock()
 	r := p.e.values.NewReader() // it needs no hold, since nobody else retires files
 	defer r.Close()
 	var pointers []byte
@@ -405,11 +415,14 @@ func (p *piece) writePointers() error {
 	if err != nil {
 		return errors.Join(err, it.Close())
 	}
-	ok := it.SeekGE(p.moves.Key(&p.moves.List[0]))
+	unchanged := p.ingests == p.e.receipts.ingests
+	ok := unchanged || it.SeekGE(p.moves.Key(&p.moves.List[0]))
 	for i := 0; i < len(p.moves.List) && ok && err == nil; i++ {
 		stored, pointers := p.moves.Key(&p.moves.List[i]), p.moves.Value(&p.moves.List[i])
 		old, moved := pointers[:len(pointers)/2], pointers[len(pointers)/2:]
-		if ok = advanceTo(it, stored); ok && bytes.Equal(it.Key(), stored) && bytes.Equal(it.Value(), old) {
+		if unchanged {
+			err = table.Set(stored, moved)
+		} else if ok = advanceTo(it, stored); ok && bytes.Equal(it.Key(), stored) && bytes.Equal(it.Value(), old) {
 			err = table.Set(stored, moved)
 		}
 	}

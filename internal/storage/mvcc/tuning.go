@@ -66,7 +66,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		Cache:                       pebble.NewCache(e.opts.blockCacheBytes() + 2*e.opts.packTableBytes), // Pebble takes its memtables out of this
 		MemTableSize:                uint64(e.opts.packTableBytes),
 		MemTableStopWritesThreshold: stallMemTables,
-		L0CompactionThreshold:       12,
+		L0CompactionThreshold:       20,
 		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
 		LBaseMaxBytes:               4 * memTable,
 		FlushDelayDeleteRange:       10 * time.Second, // so that range deletions cannot pile up
