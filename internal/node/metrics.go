@@ -143,6 +143,7 @@ func (s scrape) store(st store.Stats) {
 
 func (s scrape) engine(m mvcc.Metrics) {
 	s.gauge("engine_disk_bytes", "The size of the state engine's files.", float64(m.DiskBytes))
+	s.gauge("engine_value_bytes", "The size of the files that keep values apart from their keys, with the dead values that are not yet freed.", float64(m.ValueBytes))
 	s.gauge("engine_l0_sublevels", "Overlapping tables in the engine's top level.", float64(m.L0Sublevels))
 	s.gauge("engine_compaction_debt_bytes", "Data waiting to be compacted.", float64(m.CompactionDebt))
 	s.counter("engine_flushes_total", "Memtables flushed.", uint64(m.Flushes))

@@ -22,6 +22,7 @@ var (
 	// (journal/decisions/steady-state.md). Give them to see what the caches are worth. They have no gain of their own.
 	ledgerRoomy = flag.Bool("ledger.roomy", false, "give it all of the memory nonetheless")
 	ledgerTight = flag.Int("ledger.tight", 1, "or divide its memory by this as well")
+	ledgerShare = flag.Int("ledger.share", 0, "or give it one part in this many of the memory, as large values need")
 	ledgerRate  = flag.Int("ledger.rate", 40_000, "its writes in a real second")
 	ledgerScans = flag.Int("ledger.scans", 100, "it scans 10 to 100 keys once in this many rounds")
 	ledgerValue = flag.Int("ledger.value", 100, "its values have from this many bytes to two and a half times as many")
@@ -53,6 +54,8 @@ func BenchmarkLedger(b *testing.B) {
 	share *= int64(*ledgerTight)
 	if *ledgerRoomy {
 		share = 1
+	} else if *ledgerShare > 0 {
+		share = int64(*ledgerShare)
 	}
 	var background sync.WaitGroup
 	e, err := mvcc.Open(vfs.Default, b.TempDir(), mvcc.Options{

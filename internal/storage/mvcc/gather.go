@@ -33,7 +33,7 @@ import (
 type urge byte
 
 const (
-	// The store is busy, and its disk has room for as much again.
+	// The store is busy, its disk has room for as much again, and little of what is dead was deleted by its owner.
 	whileRoomy urge = iota
 	whileBusy
 	whileQuiet
@@ -43,7 +43,7 @@ const (
 // A tally is due once one part in tallyAt of the store may be dead. A file is emptied if one part in emptiedAt of it is.
 var urges = [...]struct{ tallyAt, emptiedAt int64 }{
 	whileRoomy:   {3, 2},
-	whileBusy:    {6, 3},
+	whileBusy:    {8, 4},
 	whileQuiet:   {deletedWorthCompacting, 16},
 	whilePressed: {pressedWorthCompacting, pressedWorthCompacting},
 }
@@ -65,6 +65,8 @@ type gathering struct {
 	// spared is how many of those the last tally left, which had the urge tallied.
 	spared  atomic.Int64
 	tallied atomic.Uint32
+	// removed is how many have died since then that were not merely replaced.
+	removed atomic.Int64
 	// files is about how many files it was to leave.
 	files atomic.Int64
 	// stored is what the steps have of these. The receipts' lock guards it.
@@ -80,12 +82,16 @@ type gathering struct {
 }
 
 // noteDeleted comes before the deletion is committed, so that a step which has that has this too.
-func (e *Engine) noteDeleted(versionBytes int64) { e.gathering.dead.Add(versionBytes) }
+func (e *Engine) noteDeleted(versionBytes int64, removed bool) {
+	if e.gathering.dead.Add(versionBytes); removed {
+		e.gathering.removed.Add(versionBytes)
+	}
+}
 
 // noteUnused is for the files of an ingest that has failed, with that error. It may yet have listed them, so a tally must judge.
 func (e *Engine) noteUnused(files []valuefile.Info, err error) error {
 	for i := 0; i < len(files) && err != nil; i++ {
-		e.noteDeleted(files[i].Size)
+		e.noteDeleted(files[i].Size, false)
 	}
 	return err
 }
@@ -128,7 +134,7 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 		u = whilePressed
 	} else if written-g.written <= e.opts.MemTableBytes/8 {
 		u = whileQuiet
-	} else if e.space.room() > all {
+	} else if e.space.room() > all && g.removed.Load() < all/urges[whileBusy].tallyAt {
 		u = whileRoomy
 	}
 	g.written = written
@@ -178,6 +184,7 @@ func (u *usage) dead() int64 { return u.Size - u.live }
 func (e *Engine) choose(ctx context.Context, u urge) error {
 	g := &e.gathering
 	counted := g.dead.Load()
+	g.removed.Store(0)
 	if err := e.flush(); err != nil { // for the deletions
 		return err
 	}

@@ -131,6 +131,16 @@ func TestGatheringFreesDeadValuesAndChangesNothing(t *testing.T) {
 	equal(t, e.Metrics().WrittenBytes-written < before/100, true)
 }
 
+func TestBusyStoreFreesWhatItsOwnerDeleted(t *testing.T) {
+	t.Parallel()
+	e := openEngine(t, vfs.NewMem())
+	putNoise(t, e, 5000, 1, 1, 1000)
+	before := e.Metrics().ValueBytes
+	collect(t, e, everything, Tombstones{}.Add(span("k000000", "k001000"), 2), GCOptions{Closed: 2, GCThreshold: 2})
+	check(t, e.Reclaim(t.Context())) // the first call finds that much was written
+	equal(t, e.Metrics().ValueBytes < before*85/100, true)
+}
+
 // The deletions are only in packs at the restart.
 func TestDeadValuesAreFreedAfterARestart(t *testing.T) {
 	t.Parallel()
