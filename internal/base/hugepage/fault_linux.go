@@ -2,8 +2,6 @@ package hugepage
 
 import (
 	"runtime"
-	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,9 +15,3 @@ func Fault(page uintptr) {
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, Size, unix.MADV_POPULATE_WRITE) // in case it got a small one
 	runtime.Gosched()
 }
-
-// touch has no safe point, so the collector never sees a pointer into memory that may be free.
-//
-//go:nosplit
-//go:nocheckptr
-func touch(address uintptr) { atomic.AddUint32((*uint32)(unsafe.Add(nil, address)), 0) }
