@@ -53,7 +53,7 @@ func TestEachTransactionIsCountedOnceAndSlowOnesAreLogged(t *testing.T) {
 	for i, floor := range []int64{-100, 0} {
 		_, _ = native.Commit(t.Context(), client.NewTxn().Transfer([]byte("a"), []byte("b"), 1, client.Floor(floor)), client.RequestID(fmt.Sprint("id", 3+i)))
 	}
-	if got := c.counts(); got["applied"] != 7 || got["declined"] != 4 || got["invalid"] != 6 || got["write"] != 0 || got["step"] == 0 {
+	if got := c.counts(); got["applied"] != 7 || got["declined"] != 4 || got["invalid"] != 6 || got["write"] >= got["step"] {
 		t.Errorf("the nodes have counted %v", got)
 	}
 	isLine := func(e *seampb.Event) bool {

@@ -170,7 +170,7 @@ func (s *session) run(b *batch, t *Transaction) bool {
 		return t.fail(errTooLarge)
 	}
 	ts := t.stamp(t.timestamp(goesAhead, s.clock))
-	s.latest, t.timeline.Ran, t.timeline.Home = max(s.latest, ts), s.now, s.id.Home
+	s.latest, t.trail.ran, t.trail.session = max(s.latest, ts), s.now, s.id
 	t.run.Outcome.Timestamp, t.ranAt, t.owed = ts, ts, 1
 	t.doubt = t.doubt || t.plan.Name >= 0 || t.plan.Writes()
 	for i := range t.uses {

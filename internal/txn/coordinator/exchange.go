@@ -259,7 +259,7 @@ func (s *session) applied(l *slot, pause time.Duration) {
 	for u := l.waiting; u != nil; {
 		t := u.by
 		if u = u.next; !t.done { // an answer belongs to its caller's goroutine
-			t.pause, t.timeline.Slowest = max(t.pause, pause), l.Key
+			t.pause, t.trail.slowest = max(t.pause, pause), l.hash
 		}
 		t.confirm()
 	}

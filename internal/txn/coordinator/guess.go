@@ -170,7 +170,7 @@ func (t *Transaction) stamp(earliest int64) int64 {
 // guessAgain leaves a transaction that lacks a computed key with its other locks, for the next draft. It returns false.
 func (s *session) guessAgain(t *Transaction) bool {
 	t.run.Begin(&t.plan)
-	t.passes, t.guess.at = t.passes+1, 0 // the next grants would be too late for that
+	t.passes, t.trail.lacked, t.guess.at = t.passes+1, 0, 0 // the next grants would be too late for that
 	s.Stats.WrongGuesses++
 	return false
 }

@@ -202,7 +202,7 @@ func (s *session) commit(b *batch, step *seampb.SessionStep) {
 		ahead := fetchAhead(b.run, (*Transaction).fetchState)
 		for _, t := range b.run {
 			if ahead(); !t.done {
-				t.timeline.Committed = s.now
+				t.trail.committed = s.now
 			}
 			t.confirm()
 		}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
@@ -14,6 +15,28 @@ type Timeline struct {
 	Lacked, Slowest []byte
 	// Home is that of its Commit.
 	Home []byte
+}
+
+// A trail is what a timeline is made from. Every transaction leaves one, so it has only the hashes of keys.
+type trail struct {
+	admitted, ran, committed time.Duration
+	lacked, slowest          uint32
+	session                  *seampb.Session
+}
+
+// keyOf returns nil for a piece of a span, and for a computed key that was not written.
+func (t *Transaction) keyOf(hash uint32) []byte {
+	for i := range t.uses {
+		if hash != 0 && t.uses[i].hash == hash && !t.plan.Legs[i].IsComputed() {
+			return t.plan.Legs[i].Key
+		}
+	}
+	for _, key := range t.outcome.GetKeys() {
+		if hashOf(key) == hash {
+			return key
+		}
+	}
+	return nil
 }
 
 // Timeline is for a transaction that is done. The words say what last kept it from its locks, if anything did but their ranges.
@@ -28,5 +51,6 @@ func (t *Transaction) Timeline() (_ *Timeline, obstacle string) {
 	case t.attempt == 0 && t.computes && t.passes > 1:
 		obstacle = "a computed key"
 	}
-	return &t.timeline, obstacle
+	r := &t.trail
+	return &Timeline{r.admitted, r.ran, r.committed, t.keyOf(r.lacked), t.keyOf(r.slowest), r.session.GetHome()}, obstacle
 }

@@ -65,7 +65,7 @@ type state struct {
 	// full is set once a disk has had no room for it. It goes on only to find whether it is a repeat.
 	full bool
 
-	timeline Timeline
+	trail trail
 
 	done     bool
 	outcome  *seampb.Outcome

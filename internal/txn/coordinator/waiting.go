@@ -79,7 +79,7 @@ func (s *session) admit() {
 			s.active, t.since, t.behind, s.guesses = append(s.active, t), s.now, false, s.guesses || t.computes
 			t.admittedIn = s.round
 			s.room.take(t.Share, lingeringPerPlace, t.weight)
-			t.timeline.Admitted = cmp.Or(t.timeline.Admitted, s.now)
+			t.trail.admitted = cmp.Or(t.trail.admitted, s.now)
 		}
 	}
 }
@@ -216,7 +216,7 @@ func (s *session) ready(t *Transaction) bool {
 			kept, holds = kept || l.keptIn == s.passes, true
 			continue
 		}
-		switch granted, t.timeline.Lacked = false, l.Key; {
+		switch granted, t.trail.lacked = false, l.hash; {
 		case s.noteRefusal(t, l, wants) && l.refusal == steps.Fenced:
 			fenced = l
 		case l.refusal == steps.Busy && (l.flight == nil || l.flight.sent < t.since || t.narrowed):
