@@ -3435,7 +3435,9 @@ type Address struct {
 	Live        bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// It leads no range, or next to none of those whose leaders have a zone. So it is the last choice to coordinate transactions.
-	Bystander     bool `protobuf:"varint,6,opt,name=bystander,proto3" json:"bystander,omitempty"`
+	Bystander bool `protobuf:"varint,6,opt,name=bystander,proto3" json:"bystander,omitempty"`
+	// It leads the first range, which has five voters, so its decisions would outlast any two machines. It is the first choice among its like.
+	SafeHome      bool `protobuf:"varint,7,opt,name=safe_home,json=safeHome,proto3" json:"safe_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3508,6 +3510,13 @@ func (x *Address) GetIncarnation() uint64 {
 func (x *Address) GetBystander() bool {
 	if x != nil {
 		return x.Bystander
+	}
+	return false
+}
+
+func (x *Address) GetSafeHome() bool {
+	if x != nil {
+		return x.SafeHome
 	}
 	return false
 }
@@ -3857,14 +3866,15 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\fpart_digests\x18\x98\x02 \x03(\x06R\vpartDigests\"7\n" +
 	"\bVoterSet\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\x04R\x06stores\x12\x13\n" +
-	"\x04part\x18\x98\x02 \x01(\rR\x04part\"\x9b\x01\n" +
+	"\x04part\x18\x98\x02 \x01(\rR\x04part\"\xb8\x01\n" +
 	"\aAddress\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x1c\n" +
-	"\tbystander\x18\x06 \x01(\bR\tbystander2|\n" +
+	"\tbystander\x18\x06 \x01(\bR\tbystander\x12\x1b\n" +
+	"\tsafe_home\x18\a \x01(\bR\bsafeHome2|\n" +
 	"\x02KV\x12;\n" +
 	"\x06Stream\x12\x15.seam.v1.RequestBatch\x1a\x16.seam.v1.ResponseBatch(\x010\x01\x129\n" +
 	"\x06Routes\x12\x16.seam.v1.RoutesRequest\x1a\x17.seam.v1.RoutesResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"

@@ -880,6 +880,7 @@ func (m *Address) CloneVT() *Address {
 	r.Live = m.Live
 	r.Incarnation = m.Incarnation
 	r.Bystander = m.Bystander
+	r.SafeHome = m.SafeHome
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2231,6 +2232,9 @@ func (this *Address) EqualVT(that *Address) bool {
 		return false
 	}
 	if this.Bystander != that.Bystander {
+		return false
+	}
+	if this.SafeHome != that.SafeHome {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5126,6 +5130,16 @@ func (m *Address) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SafeHome {
+		i--
+		if m.SafeHome {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Bystander {
 		i--
 		if m.Bystander {
@@ -6256,6 +6270,9 @@ func (m *Address) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Bystander {
+		n += 2
+	}
+	if m.SafeHome {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13489,6 +13506,26 @@ func (m *Address) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Bystander = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeHome", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SafeHome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20718,6 +20755,26 @@ func (m *Address) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Bystander = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeHome", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SafeHome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,6 +23,7 @@ const (
 )
 
 // candidates is the cluster's nodes, in the order of their stores' IDs. Bystanders come last, since they may be far from the leaders.
+// One whose home would have five voters comes first, since a session whose home is lost keeps its keys locked.
 type candidates struct {
 	list     atomic.Pointer[[]candidate]
 	listed   atomic.Int64 // mono
@@ -38,9 +39,9 @@ type candidates struct {
 }
 
 type candidate struct {
-	store     uint64
-	node      *node
-	bystander bool
+	store               uint64
+	node                *node
+	bystander, safeHome bool
 }
 
 // learn takes the answer to a question about everyone.
@@ -48,11 +49,12 @@ func (cs *candidates) learn(b *addressBook, addresses []*seampb.Address) {
 	var list []candidate
 	for _, a := range addresses {
 		if s, ok := b.stores()[a.Store]; ok {
-			list = append(list, candidate{a.Store, s.node, a.Bystander})
+			list = append(list, candidate{a.Store, s.node, a.Bystander, a.SafeHome})
 		}
 	}
 	slices.SortFunc(list, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(protowire.EncodeBool(a.bystander), protowire.EncodeBool(b.bystander)), cmp.Compare(a.store, b.store))
+		return cmp.Or(cmp.Compare(protowire.EncodeBool(a.bystander), protowire.EncodeBool(b.bystander)),
+			cmp.Compare(protowire.EncodeBool(b.safeHome), protowire.EncodeBool(a.safeHome)), cmp.Compare(a.store, b.store))
 	})
 	if len(list) > 0 {
 		cs.list.Store(&list)

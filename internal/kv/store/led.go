@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 
+	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -10,7 +11,12 @@ import (
 
 // LedKey returns a key of some range in which the store can commit. That is the last one if it will do, unless the
 // caller would move on. Otherwise it is the start of the next such range, going round. One that needs a hung or full disk is a last resort.
+// The first range goes before all others while it has five voters.
 func (s *Store) LedKey(last []byte, moveOn bool) (key []byte, ok bool) {
+	if first := s.index.holder(nil); first != nil && !moveOn && first != s.index.holder(last) && s.canCommit(first) &&
+		first.View().Members.Voters().Len() >= placement.MostReplicas && s.hasHealthyMajority(first) {
+		return nil, true
+	}
 	if key, ok = s.index.nextKey(last, moveOn, func(r *replica.Replica) bool { return s.canCommit(r) && s.hasHealthyMajority(r) }); ok {
 		return key, true
 	}

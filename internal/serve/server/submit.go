@@ -346,5 +346,10 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 		}
 	}
 	view.MarkBystanders(resp.Addresses)
+	if first := s.cfg.Directory.Lookup(nil); first != nil && len(first.Range.Voters()) >= placement.MostReplicas {
+		for _, a := range resp.Addresses {
+			a.SafeHome = a.Store == first.Leader
+		}
+	}
 	return resp, nil
 }
