@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
@@ -150,7 +151,9 @@ func newClaimant(n *Node) *claimant {
 		return &claimant{n: n}
 	}
 	patience := time.Duration(f.DeadAfter)
-	if f.Addr != n.addr {
+	if saved, err := membership.Load(n.cfg.FS, n.cfg.Dir); err != nil || saved.Copied(n.company()) {
+		patience = 0 // it cannot use the tokens, and asks once only so that no later start can
+	} else if f.Addr != n.addr {
 		patience = min(patience, movedPatience)
 	}
 	return &claimant{n, farewell.NewClaim(f, rand.Uint64()), time.Now().Add(patience)}

@@ -8,7 +8,9 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/membership/farewell"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/storage/synccounter/countertest"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 // shutDown stops the node cleanly, and turns its machine off.
@@ -113,4 +115,21 @@ func TestStartGivesUpOnItsKeepers(t *testing.T) {
 	all[1].awaitStore()
 	s.start(all[0], all[2])
 	s.expect("old", all[:3]...)
+}
+
+func TestKeeperAnswersBeforeItHasHeardTheTime(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Secure: true})
+	c.WaitHealthy()
+	c.Kill(0)
+	c.Stop(1)
+	if _, err := os.Stat(filepath.Join(c.Dir(1), farewell.File)); err != nil {
+		t.Fatal(err)
+	}
+	c.Kill(2)
+	c.Restart(2)
+	c.Restart(1)
+	eventually(t, "its store to open", func() bool { return c.Node(1).StoreID() != 0 })
+	_, err := connect(t, c.Endpoints(), c.TLS(certs.Client)).Put(t.Context(), []byte("k"), nil)
+	must(t, err)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/store"
@@ -19,19 +20,16 @@ var (
 type Keeper struct {
 	store *store.Store
 
-	mu       sync.Mutex
-	stopping bool
+	stopping atomic.Bool
+	// mu is held while the disk is waited for.
+	mu sync.Mutex
 }
 
 // NewKeeper must be called once for each opening of a store.
 func NewKeeper(s *store.Store) *Keeper { return &Keeper{store: s} }
 
 // Stopping comes before the store asks for tokens of its own, so that no two stores wait for each other to return.
-func (k *Keeper) Stopping() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.stopping = true
-}
+func (k *Keeper) Stopping() { k.stopping.Store(true) }
 
 // load forgets the tokens of an earlier incarnation, since their grants may have been lost.
 func (k *Keeper) load() (*Kept, error) {
@@ -56,7 +54,7 @@ func (k *Keeper) knows(id, incarnation uint64) bool {
 func (k *Keeper) Draw(req *DrawRequest, random uint64) (*Token, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.stopping {
+	if k.stopping.Load() {
 		return nil, errStopping
 	} else if !k.knows(req.Store, req.Incarnation) {
 		return nil, errUnknown

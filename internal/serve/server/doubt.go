@@ -49,7 +49,8 @@ func awaitJudgment(ctx context.Context, req any, info *grpc.UnaryServerInfo) err
 	case *systemapi.KeepRequest: // the audit entries of those
 		return nil
 	}
-	if strings.HasPrefix(info.FullMethod, "/seam.salvage.") {
+	// A keeper may hear no other machine until the one that asks for its token has started.
+	if strings.HasPrefix(info.FullMethod, "/seam.salvage.") || strings.HasPrefix(info.FullMethod, "/seam.farewell.") {
 		return nil
 	}
 	if err := certs.GrantIn(ctx).AwaitJudgment(ctx); err != nil {
