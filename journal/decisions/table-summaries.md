@@ -4,6 +4,8 @@ Each table has a Ribbon filter, of which memory holds as many columns as there i
 They replace the key filter, and let the direct table reader answer for request IDs and deleted keys too.
 An uncached account costs one read of a block, and a new key or request ID costs none, until the data is so large that the filters must shrink.
 
+> With [value files](value-files.md#memory-and-time-to-start) the indexes take a fifth as much, and idle tables keep two columns.
+
 ## The problem
 
 The key filter had a fixed size, and was rebuilt by reading every key. The direct table reader kept Pebble's own filters and indexes, about 1.3% of the data,

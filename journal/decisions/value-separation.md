@@ -1,5 +1,7 @@
 # Keeping values apart from keys
 
+> Seam now has [value files of its own](value-files.md).
+
 Seam keeps values in Pebble's tables, beside their keys. Pebble's blob files, which hold values apart so that compactions
 move only keys, were built and wrote a third as much, but the version that Seam uses (2.1.7) panics on several disk errors
 that Seam must survive. So only the shape of the tree changed, and **the target of 900 bytes of tables for a write was missed**.

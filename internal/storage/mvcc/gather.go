@@ -34,18 +34,20 @@ type urge byte
 
 const (
 	// The store is busy, its disk has room for as much again, and little of what is dead was deleted by its owner.
-	whileRoomy urge = iota
-	whileBusy
-	whileQuiet
-	whilePressed
+	leastUrge urge = iota
+	usualUrge
+	// It is quiet, and its owner has deleted data, and so expects the room.
+	deletedUrge
+	// Its disk is nearly full.
+	pressedUrge
 )
 
 // A tally is due once one part in tallyAt of the store may be dead. A file is emptied if one part in emptiedAt of it is.
 var urges = [...]struct{ tallyAt, emptiedAt int64 }{
-	whileRoomy:   {3, 2},
-	whileBusy:    {8, 4},
-	whileQuiet:   {deletedWorthCompacting, 16},
-	whilePressed: {pressedWorthCompacting, pressedWorthCompacting},
+	leastUrge:   {3, 2},
+	usualUrge:   {8, 4},
+	deletedUrge: {deletedWorthCompacting, 16},
+	pressedUrge: {pressedWorthCompacting, pressedWorthCompacting},
 }
 
 const (
@@ -101,9 +103,9 @@ func (g *gathering) store(b *pebble.Batch, valueBytes int64) {
 	if valueBytes == 0 && g.stored == nil { // an earlier release may yet open the folder
 		return
 	}
-	var room [3*binary.MaxVarintLen64 + 1]byte
+	var room [4*binary.MaxVarintLen64 + 1]byte
 	note := append(room[:0], byte(g.tallied.Load()))
-	for _, count := range []*atomic.Int64{&g.dead, &g.spared, &g.files} {
+	for _, count := range []*atomic.Int64{&g.dead, &g.spared, &g.files, &g.removed} {
 		note = binary.AppendUvarint(note, uint64(count.Load()))
 	}
 	if !bytes.Equal(note, g.stored) {
@@ -118,24 +120,27 @@ func (g *gathering) recall(note []byte) {
 	g.dead.Store(d.number())
 	g.spared.Store(d.number())
 	g.files.Store(d.number())
+	g.removed.Store(d.number())
 	g.stored = bytes.Clone(note)
 }
 
 // gatherIfDue is told how much the engine has been given in this run.
 func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
-	g, u := &e.gathering, whileBusy
+	g := &e.gathering
 	if e.values.Count() == 0 {
 		return nil
 	}
 	all, _ := e.space.weighTables()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if e.space.lacks(pressedBelow) {
-		u = whilePressed
-	} else if written-g.written <= e.opts.MemTableBytes/8 {
-		u = whileQuiet
-	} else if e.space.room() > all && g.removed.Load() < all/urges[whileBusy].tallyAt {
-		u = whileRoomy
+	u, quiet := usualUrge, written-g.written <= e.opts.MemTableBytes/8
+	switch removed := g.removed.Load(); {
+	case e.space.lacks(pressedBelow):
+		u = pressedUrge
+	case quiet && removed >= all/urges[deletedUrge].tallyAt:
+		u = deletedUrge
+	case !quiet && removed < all/urges[usualUrge].tallyAt && e.space.room() > all:
+		u = leastUrge
 	}
 	g.written = written
 	dead, files := g.dead.Load()-g.chosenDead(), int64(e.values.Count())
@@ -156,7 +161,7 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 func (e *Engine) Gather(ctx context.Context) error {
 	e.gathering.mu.Lock()
 	defer e.gathering.mu.Unlock()
-	if err := e.choose(ctx, whilePressed); err != nil {
+	if err := e.choose(ctx, pressedUrge); err != nil {
 		return err
 	}
 	return e.emptyChosen(ctx)
@@ -192,8 +197,7 @@ func (e *Engine) choose(ctx context.Context, u urge) error {
 	if err != nil && !pebble.IsCorruptionError(err) {
 		return err
 	}
-	var spared int64
-	var copied int64
+	var spared, copied int64
 	g.chosen, g.round = nil, 0
 	joined := len(slices.DeleteFunc(slices.Clone(files), e.standsAlone)) >= fewSmall
 	for _, f := range files {
@@ -380,7 +384,7 @@ func (p *piece) copyFrom(from, end []byte, files map[uint32]*usage) (next []byte
 		pointers = moved.Append(old.Append(pointers[:0]))
 		p.moves.Add(buffer.Set, 0, stored, pointers)
 		left -= old.RecordBytes()
-		return err == nil && left > 0
+		return err == nil && left > 0 && int64(p.moves.Size()) < p.e.opts.valueFileBytes()/2
 	})
 	return next, cmp.Or(err, failure)
 }

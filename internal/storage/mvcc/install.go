@@ -81,7 +81,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		return err
 	}
 	_, _, values, _ := e.NewBatch().survey(lower, upper) // what cannot be read is cleared all the same
-	e.noteDeleted(values, false)
+	e.noteDeleted(values, true)
 	metaPath := e.newTablePath(0) // not beside the import, whose budget cannot know its size (R13)
 	defer e.remove(metaPath)
 	moved, err := i.values.MoveIn()

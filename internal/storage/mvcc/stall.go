@@ -80,4 +80,5 @@ func (e *Engine) Wedged() <-chan struct{} { return e.wedged }
 func (e *Engine) Abandon() {
 	e.cache.Drop()
 	e.tables.Close()
+	e.values.Close()
 }

@@ -227,7 +227,7 @@ func TestThinValueFilesAreJoined(t *testing.T) {
 	}
 	equal(t, slices.ContainsFunc(must(e.tally(t.Context())), thin), true)
 	want := must(digestOf(e))
-	check(t, e.choose(t.Context(), whileBusy))
+	check(t, e.choose(t.Context(), usualUrge))
 	reclaimUntil(t, e, "the files to be joined", func() bool { return len(e.gathering.chosen) == 0 })
 	equal(t, slices.ContainsFunc(must(e.tally(t.Context())), thin), false)
 	equal(t, must(digestOf(e)), want)
@@ -380,7 +380,8 @@ func TestPowerCutsCostNoValueAndLeaveNoFile(t *testing.T) {
 	var want atomic.Pointer[[2]string]
 	options, cuts := Options{MemTableBytes: 128 << 10}, 0
 	e := must(Open(cutAtEachWrite(disk.New(), 1, func(op string, cut func() *disk.Disk) {
-		if want.Load() == nil {
+		states := want.Load()
+		if states == nil {
 			return
 		}
 		cuts++
@@ -391,7 +392,7 @@ func TestPowerCutsCostNoValueAndLeaveNoFile(t *testing.T) {
 			return
 		}
 		defer e.Close()
-		if got, err := digestOf(e); err != nil || !slices.Contains(want.Load()[:], got) || len(valueFiles(left)) != len(e.values.InUse()) {
+		if got, err := digestOf(e); err != nil || !slices.Contains(states[:], got) || len(valueFiles(left)) != len(e.values.InUse()) {
 			t.Errorf("%s: it has %s (%v), with %v in use of %v", op, got, err, e.values.InUse(), valueFiles(left))
 		}
 	}), "db", options))

@@ -18,10 +18,9 @@ type Writer struct {
 	files *Files
 	dir   string
 	// written has them all, and the last is open if file is not nil.
-	written    []Info
-	file       vfs.File
-	compressed []byte
-	sum        [sumBytes]byte
+	written            []Info
+	file               vfs.File
+	compressed, record []byte // scratch
 }
 
 // NewWriter returns one that must be finished or discarded.
@@ -53,10 +52,9 @@ func (w *Writer) Copy(key, stored []byte, p Pointer) (Pointer, error) {
 	info := &w.written[len(w.written)-1]
 	p.File, p.Offset = info.Number, uint32(info.Size)
 	info.Size += p.RecordBytes()
-	if _, err := w.file.Write(stored); err != nil {
-		return p, err
-	}
-	_, err := w.file.Write(binary.LittleEndian.AppendUint32(w.sum[:0], sum(info.Salt, p.Offset, key, stored)))
+	// A file may change what it is given, and others are still reading the value.
+	w.record = binary.LittleEndian.AppendUint32(append(w.record[:0], stored...), sum(info.Salt, p.Offset, key, stored))
+	_, err := w.file.Write(w.record)
 	return p, err
 }
 
