@@ -1915,7 +1915,7 @@ No earlier seed or scenario is judged differently. Two checks are looser in the 
 | `TestRepairIsPaced` | It does not count the lost store among the learners. | That store is now a reserve during the repair, and is sent nothing. |
 | The simulator's `checkPolicy` | It expects five replicas of the first range where the stores suit that. | That is the new rule. |
 | `shunned` and `setReplicas` in package chaos | The first range may have five voters, if it wants five. | The same. |
-| `newSite` in package node | It sets `replicas.first=3`. | Its tests of restored disks choose which machines vote, and some add two more that must not. |
+| `newSite` in package node, and the scripts' `Config` | They set `replicas.first=3`. No test or transcript is changed. | Those tests choose which machines vote. Script `first_range_has_five` has the default. |
 | Scenario `zone` | It sets `replicas.first=3`. | It counts on one replica of each range in each zone. |
 | The simulator's `scanReplicas` | Only in the new band with distance, it asks each replica again after a second. | A follower waits 30 ms for its leader, and then sends the client there. |
 | `TestStatefulSet` | It also runs the `preStop` hook. | It is new. |

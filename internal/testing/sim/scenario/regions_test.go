@@ -15,7 +15,7 @@ func threeRegions(t *testing.T) (s *Script, far []*sim.Node) {
 	config := Config()
 	config.Nodes, config.Zones, config.Still, config.Policies = 6, 3, false, true
 	config.RoundTrips = [3]time.Duration{2 * time.Millisecond, 30 * time.Millisecond, 60 * time.Millisecond}
-	config.Settings.NodeDeadAfter = 5 * time.Second
+	config.Settings.NodeDeadAfter, config.Settings.FirstReplicas = 5*time.Second, 5
 	s = start(t, config)
 	for letter := 'b'; letter <= 'x'; letter += 2 {
 		do(t, s, fmt.Sprintf("split %c", letter))

@@ -132,6 +132,7 @@ type Script struct {
 func Config() sim.Config {
 	config := sim.Config{Seed: 1, Still: true, Settings: settings.Default()}
 	config.Settings.RangeMergeAfter, config.Settings.NodeDeadAfter = 24*time.Hour, 24*time.Hour
+	config.Settings.FirstReplicas = config.Settings.Replicas
 	config.Settings.NodeMemory, config.Settings.LogMaxBytes = 1<<20, 1<<20
 	for letter := 'a'; letter <= 'z'; letter++ {
 		config.Keys = append(config.Keys, string(letter))
