@@ -1,6 +1,6 @@
 # Value files
 
-A flush writes values of about 50 bytes or more to files of their own, and the tables get pointers. Compactions then write a third as much for the ledger, and almost nothing for large values.
+A flush writes values of about 50 bytes or more to files of their own, and the tables get pointers. Compactions then write a third as much for the ledger, and the engine writes a third as much in all for large values.
 **For the ledger it costs about 2 µs an op, and it has not been shown to lower the write p99.** The target of a fifth was missed.
 
 ## The problem
@@ -39,6 +39,8 @@ Some details matter:
 | | apart | 386, 384 | 42, 41 | 10.1, 9.9 | 344, 401 |
 | 1 to 2.5 KB (`-ledger.value 1000 -ledger.scale 200 -ledger.share 20`) | in tables | 5,293 | 196 | 37.1 | 513 |
 | | apart | 1,548 | 17 | 12.9 | 689 |
+| 25 to 62 KB (`-ledger.value 25000 -ledger.scale 2500 -ledger.share 16 -ledger.scans 1000000`) | in tables | 193,520 | 1,414 | 528 | |
+| | apart | 69,128 | 32 | 193 | |
 
 A flush writes about 190 of the ledger's bytes. So compactions and gathering went from about 620 to 195.
 

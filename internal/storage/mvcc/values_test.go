@@ -131,6 +131,20 @@ func TestGatheringFreesDeadValuesAndChangesNothing(t *testing.T) {
 	equal(t, e.Metrics().WrittenBytes-written < before/100, true)
 }
 
+// Each file spans all the keys, and together they have more than a piece takes.
+func TestFileOutlastsEveryPieceButItsLast(t *testing.T) {
+	t.Parallel()
+	e := openEngine(t, vfs.NewMem())
+	for i, every := range []int{5, 7, 11, 13} {
+		putNoise(t, e, 2000, every, int64(1+i), 1000)
+	}
+	collect(t, e, everything, Tombstones{}, GCOptions{Closed: 9, GCThreshold: 9})
+	before, want := e.Metrics().ValueBytes, must(digestOf(e))
+	check(t, e.Gather(t.Context()))
+	equal(t, must(digestOf(e)), want)
+	equal(t, e.Metrics().ValueBytes < before*9/10, true)
+}
+
 func TestBusyStoreFreesWhatItsOwnerDeleted(t *testing.T) {
 	t.Parallel()
 	e := openEngine(t, vfs.NewMem())
