@@ -16,12 +16,17 @@ const (
 	spreadLasts = time.Second
 	// A key counts as contended for shortestMark. That doubles each time that it is found so again soon after.
 	shortestMark, mostMarkDoublings = 100 * time.Millisecond, 4
+	// If over half of each sample have such a key, for crowdedFor, the first coordinator is the limit anyway.
+	// The others only get in its way, so the client rests from spreading.
+	spreadSample, crowdedFor, spreadRest = 512, time.Second, time.Minute
 	// A transaction of more parts is a batch of its own.
 	mostPartsSpread = 64
 )
 
 type spreading struct {
-	until atomic.Int64 // mono
+	until, crowdedSince, restsUntil atomic.Int64 // mono
+	// sampled counts the transactions that might have been spread, and marked those of this sample that had a contended key.
+	sampled, marked atomic.Int64
 	// marks is nil until some key is contended.
 	marks atomic.Pointer[marks]
 }
@@ -61,16 +66,35 @@ func (s *spreading) markContended(key []byte, now time.Duration) {
 
 // suits reports whether a transaction may go to any node. Those with spans do best together, where they can share their locks.
 func (s *spreading) suits(t *seampb.Txn, now time.Duration) bool {
-	if int64(now) >= s.until.Load() {
+	if int64(now) >= s.until.Load() || int64(now) < s.restsUntil.Load() {
 		return false
 	}
-	marks, parts := s.marks.Load(), 0
+	marks, parts, marked := s.marks.Load(), 0, false
 	for part := range t.Parts {
-		if parts++; part.End != nil || parts > mostPartsSpread || marks != nil && int64(now) < marks.of(part.Key).Load() {
+		if parts++; part.End != nil || parts > mostPartsSpread {
 			return false
 		}
+		marked = marked || marks != nil && int64(now) < marks.of(part.Key).Load()
 	}
-	return true
+	if marked {
+		s.marked.Add(1)
+	}
+	if s.sampled.Add(1)%spreadSample == 0 {
+		s.endSample(now)
+	}
+	return !marked
+}
+
+func (s *spreading) endSample(now time.Duration) {
+	switch since := s.crowdedSince.Load(); {
+	case s.marked.Swap(0) <= spreadSample/2:
+		s.crowdedSince.Store(0)
+	case since == 0:
+		s.crowdedSince.Store(int64(now))
+	case int64(now-crowdedFor) >= since:
+		s.crowdedSince.Store(0)
+		s.restsUntil.Store(int64(now + spreadRest))
+	}
 }
 
 // spreadTo returns any node for a transaction, or nil if it should go to the first.

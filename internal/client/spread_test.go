@@ -29,3 +29,26 @@ func TestKeyThatIsContendedAgainIsKeptTogetherForLonger(t *testing.T) {
 		}
 	}
 }
+
+func TestClientRestsFromSpreadingWhileMostKeysAreContended(t *testing.T) {
+	hot, cold := &seampb.Txn{RequestId: []byte("hot")}, &seampb.Txn{RequestId: []byte("cold")}
+	for _, c := range []struct {
+		hotOfThree int
+		length     time.Duration
+		rests      bool
+	}{{1, 3 * crowdedFor, false}, {2, crowdedFor / 2, false}, {2, 3 * crowdedFor, true}} {
+		var s spreading
+		now := time.Minute
+		for i, end := 0, now+c.length; now < end; i, now = i+1, now+100*time.Microsecond {
+			s.heed(now)
+			s.markContended(hot.RequestId, now)
+			s.suits(map[bool]*seampb.Txn{true: hot, false: cold}[i%3 < c.hotOfThree], now)
+		}
+		if rests := int64(now) < s.restsUntil.Load(); rests != c.rests {
+			t.Errorf("%+v: it rests: %t", c, rests)
+		}
+		if s.heed(now + spreadRest); !s.suits(cold, now+spreadRest) {
+			t.Errorf("%+v: it rests for ever", c)
+		}
+	}
+}

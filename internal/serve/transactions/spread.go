@@ -30,13 +30,16 @@ type spreader struct {
 	full                  int
 }
 
-// take notes a call. It reports whether other nodes are likely to be coordinating, and whether they should be.
-func (s *spreader) take(spread bool, now time.Duration) (shares, asks bool) {
-	if spread && !s.seen.Load() {
+// see notes a call that was spread. Only that begins the add locks, since the clients of earlier releases never spread.
+func (s *spreader) see(now time.Duration) {
+	if !s.seen.Load() || int64(now+lasts) >= s.sharesUntil.Load() {
 		s.seen.Store(true)
-		s.sharesUntil.Store(int64(now + 2*lasts))
+		s.sharesUntil.Store(int64(now + 3*lasts)) // which outlasts the other nodes' queues
 	}
-	return spread || int64(now) < s.sharesUntil.Load(), int64(now) < s.asksUntil.Load()
+}
+
+func (s *spreader) at(now time.Duration) (shares, asks bool) {
+	return int64(now) < s.sharesUntil.Load(), int64(now) < s.asksUntil.Load()
 }
 
 func (s *spreader) isDue(now time.Duration) bool { return now >= s.began+window }

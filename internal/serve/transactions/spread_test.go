@@ -28,11 +28,13 @@ func TestSpreadingBeginsUnderALastingLoadAndEndsWithIt(t *testing.T) {
 		{"a light load", 30, 10, true, 400, 3, false},
 	} {
 		for range c.windows {
-			s.take(c.spread, now)
+			if c.spread {
+				s.see(now)
+			}
 			now, transactions, batches = now+window, transactions+c.size, batches+1
 			s.review(now, transactions, batches, c.from, c.nodes)
 		}
-		if shares, asks := s.take(false, now); asks != c.asks || !shares && c.spread {
+		if shares, asks := s.at(now); asks != c.asks || !shares && c.spread {
 			t.Errorf("after %s it shares: %t, and asks: %t", c.what, shares, asks)
 		}
 	}

@@ -65,6 +65,7 @@ type Service struct {
 	// These belong to the goroutine.
 	logic *coordinator.Coordinator
 	done  []*call
+	asks  bool // for spreading
 	// round has the small steps of one, so that each store gets its share at once, and logs it with one sync.
 	round *client.Batch
 }
@@ -92,7 +93,7 @@ func (k *call) answer() {
 }
 
 func (k *call) Gone() bool                    { return k.ctx.Err() != nil }
-func (k *call) Done(*coordinator.Transaction) { k.s.done = append(k.s.done, k) }
+func (k *call) Done(*coordinator.Transaction) { k.s.done, k.spreads = append(k.s.done, k), k.s.asks }
 
 // New returns a service, which needs Run.
 func New(cfg Config) *Service {
@@ -137,14 +138,23 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 
 // share has a call take add locks, if other nodes are likely to be coordinating.
 func (s *Service) share(k *call, spread bool) {
-	shares, asks := s.spreader.take(spread, k.Arrived)
-	always := s.cfg.SpreadFrom() == 1
-	if !shares && !asks && !always || s.cfg.Version() < version.Four {
-		return
+	if spread {
+		s.spreader.see(k.Arrived)
 	}
-	if k.spreads = asks || always; shares || always { // the clients of earlier releases never spread
+	if shares, _ := s.spreading(k.Arrived); shares {
 		k.ShareKeys(spread && s.cfg.Outranked())
 	}
+}
+
+// spreading reports whether other nodes are likely to be coordinating, and whether they should be.
+func (s *Service) spreading(now time.Duration) (shares, asks bool) {
+	if shares, asks = s.spreader.at(now); s.cfg.SpreadFrom() == 1 {
+		shares, asks = true, true
+	}
+	if (shares || asks) && s.cfg.Version() < version.Four {
+		return false, false
+	}
+	return shares, asks
 }
 
 func (s *Service) awaitsUpgrade() *seampb.Error {
@@ -235,6 +245,7 @@ func (s *Service) Run(ctx context.Context) {
 		clear(taken.calls)
 		clear(taken.events)
 		taken = inbox{taken.calls[:0], taken.events[:0]}
+		s.logic.Shares, s.asks = s.spreading(time.Since(s.epoch))
 		if s.answer(); stopped {
 			s.logic.Stop()
 		} else {

@@ -79,6 +79,8 @@ type Coordinator struct {
 	usual  time.Duration
 	proofs proofs
 	Stats  Stats
+	// Shares has each transaction share its keys from when it is admitted. A backlog that came earlier would keep them from all other nodes.
+	Shares bool
 }
 
 // Stats are counts since the coordinator was made.

@@ -77,7 +77,9 @@ func (s *session) admit() {
 			t.fail(errCrowded)
 		} else if !s.needsSilence(t) {
 			s.active, t.since, t.behind, s.guesses = append(s.active, t), s.now, false, s.guesses || t.computes
-			t.admittedIn = s.round
+			if t.admittedIn = s.round; s.Shares && t.sharing == 0 {
+				t.ShareKeys(false)
+			}
 			s.room.take(t.Share, lingeringPerPlace, t.weight)
 			t.trail.admitted = cmp.Or(t.trail.admitted, s.now)
 		}

@@ -1,0 +1,10 @@
+# A backlog kept the other coordinators out
+
+**What happened.** With add locks, `TestClusterGetsOverTheBacklogOfAnOutage` failed. A minute after a 5 s outage, 40% of transfers still failed, at half the rate that the cluster had carried. No answer was wrong.
+
+**Why.** Whether a transaction took add locks, and whether its answer asked for spreading, were both settled as it arrived. In a backlog that is seconds earlier.
+So the first coordinator held a third of the accounts exclusively while the others wanted them, and clients stopped and started spreading. Each refusal sent more to the first.
+
+**The fix.** Both are now settled late: the locks as the transaction is admitted, and the asking as it is answered. `TestBacklogTakesAddLocksOnceOtherNodesCoordinate` checks the first.
+
+With 60,000 transfers under way among 20,000 even accounts, on four crowded cores, 2,388 were sent back in 6 s before the fix and 158 after. 28,282 failed before and 5,126 after, against 14,442 and 28,562 with one coordinator. Those are single runs.
