@@ -604,3 +604,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [Emptied ranges never merged while scans crossed them](../decisions/load-by-cost.md) | |
 | [The packages took a late refusal for the answer to a lost attempt](refusal-after-a-lost-attempt.md) | |
 | [A client that had been suspended dated a request before the restore](date-from-a-suspended-client.md) | |
+| [A backlog kept the other coordinators out](bug-backlog-kept-other-coordinators-out.md) | |

@@ -77,6 +77,14 @@ The nodes' profile is flat but for 6% in growing stacks, most likely for the gor
 A batch get looked at its keys one after another, and now looks at all at once. It first measured 140 ms, and that was blamed, wrongly: the change left it at 137. The range had just been written, and after 5 s of quiet
 the figures were as above. Beside 2,000 transfers a second, 10 keys took 16 to 30 ms, 100 took 22 to 31, and 1,000 took 82 to 379, since each key has a fence of its own. That is the worst gap left.
 
+## Straight to the coordinator
+
+A client sent everything to the lowest store ID. If that led no range it passed each transaction on, even from another region, and a transfer from the leaders' region took 83 ms.
+Nodes now mark the stores that lead nothing, or lie outside the leaders' zone, in the list that clients fetch each second. Those come last.
+With regions 2, 30 and 60 ms apart and the lowest ID in the furthest, the median at 1,000 a second was 20 ms, on crowded cores.
+
+To name the coordinator in a forwarded answer was the plan. But that node must itself keep asking the lower IDs whether they are fit, with real transactions and across regions.
+
 ## Not done
 
 The node still imports `client`, and uses nearly all of it. Moving that to an internal package today would leave about a hundred names that only forward. A thin client is better built on `apipb`, once the protocol is replaced.

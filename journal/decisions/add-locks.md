@@ -62,8 +62,61 @@ It costs a record eight bytes for each such key. Receipts last as long as the hi
 | Where is a receipt? | In the version's nonce, which a transaction had no use for. A second session's at that timestamp is a record. | A new format of versions. |
 | What becomes of a key that is absent, or nearly empty? | A lone Lock gets it exclusively, in the same step. So most declines take no further round. | A refusal, as in the prototype. |
 | Who waits for a busy key? | Only the first coordinator has a place in line. Another waits for about three rounds, and then sends the transaction back. The client remembers the key for 0.1 to 1.6 s. | A second, exclusive session. All adds to the key then stop for each of its turns. |
+| What if most transactions have a contended key? | The client stops spreading for a minute. | Going on. That gained a tenth on separate cores, and lost a third where the nodes shared theirs. |
 | How does a get find a gap? | It claims the key at once, and that keeps out only locks that would join another. | The prototype's claim after 10 ms, under which gets starved for 8 s. |
 | Where do deferred adds wait? | In records of 256, of which a full one is written again only when it loses some. There are 512 at most. | Records under their key, which every replica would read for each Lock. |
+
+## Measured
+
+One virtual machine of 32 cores and one disk ran everything, with fsync and no compiler profile. There were a million Zipf accounts in 24 ranges, and each figure is one run of 4 s on a new cluster. No answer was wrong, and no transfer failed.
+The processors waited 0.1 to 3 s for their host in each minute. Where there are two figures, the first is from before the allowances and the choice of node were changed. † marks runs beside a second cluster.
+
+| three nodes of four cores | one coordinator | spread |
+| --- | --- | --- |
+| the peak, a second | 77,100, 69,400 | 102,000, 104,900 |
+| the same, as the machine's first run | 43,800 | 53,500 (and 82,700 as its second) |
+| CPU for a transfer there, µs | 74, 82 | 93, 94 |
+| the peak with a fee | | 102,400 |
+| the peak in 1,000 ranges † | 42,800 | 67,000 |
+| the peak with a fee and statements †, on even accounts | 25,200 | 54,900 |
+| the same on Zipf accounts † | 28,700 | 31,800 |
+| p50 and p99 at 50,000 a second, ms | 38 and 109, 43 and 86 | 20 and 88, 19 and 69 |
+| the longest transfer there | 123, 97 | 183, 156 |
+| p50 and p99 at 40,000 in 1,000 ranges † | 128 and 247 | 84 and 226 |
+| p50 and p99 at 5,000 †, with spreading forced | 10.8 and 24 | 9.9 and 25 |
+| p99 of a get and of a decline †, at 65,000 | 81 and 379 | 79 and 162 |
+| the same †, at 55,000 and at 70,000 | 72 and 161 | 73 and 182 |
+| the longest transfer when the busiest coordinator is killed †, at those rates | 1,140 | 884 |
+
+| two cores a node, spread | 3 nodes † | 12 nodes |
+| --- | --- | --- |
+| Zipf, with a fee | 50,700 | 73,900, **42,100** |
+| even, with a fee and statements | 30,100 | 58,600 |
+
+The second run of twelve nodes on Zipf had [a bug](../bugs/bug-backlog-kept-other-coordinators-out.md), and the first node ran 44% of its transfers. The first run forced spreading from the start, and gave that node 31%.
+Separate machines were not tried. Whatever needs a nearly empty busy account still runs on one node, and this benchmark's busiest accounts often are.
+
+These were wrong guesses, or gained nothing:
+
+- A quarter of the spare for each holder left nothing for the later ones. A holder now gets its batch's net need, and a sixteenth of the rest.
+- A lone Lock became exclusive while the spare was under half of its batch's debits. The busiest account then hardly ever left the first node.
+- A round that waited only for its steps with Locks took 6.8 ms at the median, at 5,000 a second, against 6.2. It was one condition in `launch`, and was not kept.
+- `legacy.Unlock` was suspected of what has been lost since ef3e152a, and is one branch. That commit still peaks at 89,300 with one coordinator, against 69,400. Each record has since gained its keys in full, which is a sixth of what is logged. That was not tested as the cause.
+
+### The stalls
+
+Probes logged whatever was slow on any node, at 50,000 a second. A step counts as slow from 15 ms on.
+
+| | share of all the time | of the time with a slow step | the same with the data in memory |
+| --- | --- | --- | --- |
+| Go's collector, once on each node, for up to 122 ms | 6% | 49% | 47% |
+| the log's upkeep, which fills new segments | 23% | 60% | 48% |
+| a sync of 5 to 9 ms | 6% | 37% | none |
+| the engine's checkpoint | 5% | 31% | 52% |
+
+Some step was slow for 6% of the time, and for 2% in memory, where the p50 was 9 ms and the p99 41. They overlap, so the shares add up to more than all.
+The collector stands out most. A node allocates about 8 KB for each transfer, mostly in copies of the Commit and in the engine's blocks, so it collects every few seconds.
+Even so the median is 19 ms, since a transfer waits for three commits and half a round, on one disk that three nodes share. A p99 of 25 ms needs fewer commits, as preparing in each range would give.
 
 ## What the simulator found
 
@@ -75,6 +128,14 @@ The model had passed all of these.
   No current read can see the state between them, so every answer is strictly serializable. To prevent it, the later one would have to ask the counter's range again once it had all its other locks, which is one more round. The guarantees now say so.
 - **After a salvage, one dropped add lock made every later payment on its key "outcome unknown".** The design had called that safe but wide. Its mark now names the grant, and doubts only the adds with that receipt.
 - **A plain write waited 78 ms among four sessions**, since one of them took each gap before it. Its claim now keeps out every Lock.
+
+With spreading forced, these storms of real clusters each passed once: `bank-spread`, `bank-load-spread`, `salvage-reboot`, `salvage-two-of-five`, `feed-copy`, `backup`, `wide`, `span-queues` and `seam-chaos replay`.
+
+## Not done
+
+- While one node coordinates it takes no add locks, so a lost home still stops a fee account at light load. To take them always is one condition in `Service.spreading`, and would put them under every storm.
+- Behind a lost home, the first coordinator's own adds to a key wait too, if one of its transactions needs that key's exact value.
+- A transaction whose busy key is contended goes to the first node, and not to one chosen by the key. One with two such keys would stop both nodes in turn.
 
 ## The model
 

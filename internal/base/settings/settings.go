@@ -31,7 +31,7 @@ type Settings struct {
 	SnapshotBudget int64 // snapshot.max-staged-bytes
 	SnapshotRate   int64 // snapshot.rate, bytes a second sent by one store
 	BackupRate     int64 // backup.rate, bytes a second read by one node
-	TxnSpreadFrom  int64 // txn.spread-from, transactions in a batch; 0 is never, and 1 always
+	TxnSpreadFrom  int64 // txn.spread-from, transactions in a batch; 0 is never, and 1 always (journal/decisions/add-locks.md)
 
 	// rangeMaxSet is true once range.max-bytes has been set to its default. rangeGrown is for RangeLiveBytes.
 	rangeMaxSet bool
