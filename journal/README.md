@@ -161,6 +161,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [simulator](decisions/simulator.md) | How is a rare schedule reached, and replayed? |
 | [recovery-model](decisions/recovery-model.md) | Does the rule for returning disks hold through splits, merges and copied folders, and what can it not survive? |
 | [farewells](decisions/farewells.md) | How could a reboot beside a dead node stop nothing? A clean stop proves itself, and a range drops a dead voter early. |
+| [second-failures](decisions/second-failures.md) | What else does a lost range stop, when may a node go, and how is a distant region told from a slow one? |
 | [black-box-check](decisions/black-box-check.md) | Do real processes keep the promises, judged from outside? |
 | [checking-transactions](decisions/checking-transactions.md) | How are transactions judged from outside, when callers die and replies are lost? |
 | [checking-answers](decisions/checking-answers.md) | How does the benchmark check every answer at full speed? |

@@ -153,3 +153,20 @@ It asks only for the survivors' sources, and does not drop if one is a copy of t
 
 **A zone is spared if over two thirds of its machines are silent, and at least two.** "All of them" would rebuild a large zone for one survivor, and would declare the rest dead as soon as the first returned.
 The wait is a multiple of `node.dead-after` and not a setting of its own, so that whoever shortens the one shortens both.
+
+## Measured
+
+Nine nodes ran as processes, with a low `snapshot.rate`. Each figure is one run, and counts the shared ranges that stopped. [The manual](../../docs/failures.md#a-second-machine-fails) has the rest.
+
+| case | 0.3 | farewells alone | both |
+| --- | --- | --- | --- |
+| a clean reboot during the refill | 9 of 9 | | 0 of 11 |
+| a death during a clean reboot | 17 of 17 | | 0 of 8 |
+| a power cut during the refill | | 7 of 7 | 0 of 7 |
+| a fellow is destroyed while the first is away, and that returns | | 0 of 9 | 4 of 4 |
+
+The second row owes nothing to the drop, since the first node was not yet dead. In the simulator, 3 of the first 400 seeds met the price in a rehearsal, and a salvage kept every write in each.
+In 200 seeds with clean stops, 1,723 farewells were left. With the rehearsals' copies, 1,563 were taken, and 472 refused or given up. One seed failed, because the new fault put an image on a machine whose folder had been swapped.
+
+Which way is better depends on rates that nobody has measured here. Among 300 servers with nine deaths a year, refills of four hours and one crash a server, the drop saves a salvage about every 60 to 120 years.
+If each server is also away for an hour once a year, it costs one about every 240. That is why it has a setting.
