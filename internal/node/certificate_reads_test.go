@@ -27,7 +27,7 @@ import (
 )
 
 // openInDoubt matches the calls that a node takes though it cannot judge their certificates. A stream judges each of its requests.
-var openInDoubt = regexp.MustCompile(`^/(seam\.v1\.(Admin/(Init|Remove|Status|Inspect|History)|KV/(Routes|Stream))|seam\.salvage\..*|.*\.Keeper/Keep|` +
+var openInDoubt = regexp.MustCompile(`^/(seam\.v1\.(Admin/(Init|Remove|Status|Inspect|History)|KV/(Routes|Stream))|seam\.(salvage|farewell)\..*|.*\.Keeper/Keep|` +
 	`grpc\.(health|reflection)\..*|etcdserverpb\.(Maintenance/(Status|Alarm)|Cluster/MemberList|Auth/Authenticate))$`)
 
 // The node has a replica, which could answer reads of the past by itself. Its peers are down, so it hears no clock.

@@ -1918,5 +1918,6 @@ No earlier seed or scenario is judged differently. Two checks are looser in the 
 | `newSite` in package node, and the scripts' `Config` | They set `replicas.first=3`. No test or transcript is changed. | Those tests choose which machines vote. Script `first_range_has_five` has the default. |
 | Scenario `zone` | It sets `replicas.first=3`. | It counts on one replica of each range in each zone. |
 | The simulator's `scanReplicas` | Only in the new band with distance, it asks each replica again after a second. | A follower waits 30 ms for its leader, and then sends the client there. |
+| `TestNodeServesNoDataUntilItHasHeardTheTime` | The keeper's two calls are among those that are open. | They are for nodes alone, and serve no data. A sole keeper would otherwise wait for the node that waits for it. |
 | `TestStatefulSet` | It also runs the `preStop` hook. | It is new. |
 - The scenarios `upgrade` and its calm twin also send a ceiling, a deadline and a computed key between their steps, which must be refused until the upgrade is final. Their faults and limits are as they were.
