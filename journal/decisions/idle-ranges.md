@@ -1,18 +1,16 @@
 # Closing idle ranges with a store's floor
 
-**This is not built yet.** There is only a model, `internal/testing/model/floors`, and no cost below was measured for the new design.
-
 A store promises one timestamp, its *floor*, for all its ranges. An idle range is then closed by a majority's answers, with no entry in its log.
-No range has a dormant state, so there is nothing to wake.
+No range has a dormant state, so there is nothing to wake. The rule is R70, and the model is `internal/testing/model/floors`.
 
 ## The problem
 
-R1 lets only an entry raise a closed timestamp. So a feed, a following backup or a pin logs one in every range, in every round.
+R1 lets only an entry raise a closed timestamp. So a feed, a following backup, a pin or a wide scan logged one in every range, in every round.
 At 80,000 nearly empty ranges on three nodes, an idle following backup took 1.3 cores a node, and a pin took 5.3 s. Most of a ledger's ranges are old journal that nobody writes.
 
 ## The options
 
-Only the last was modelled. The others lost by argument.
+Only the last was modelled and built. The others lost by argument.
 
 | option | why not |
 | --- | --- |
@@ -23,56 +21,70 @@ Only the last was modelled. The others lost by argument.
 
 ## The rules
 
-1. **The promise.** Asked to close T, a store raises its floor to T and syncs it. Only then does it read its rows. The answer names T, and counts for no later time.
-2. **Entries.** Every entry that a leader proposes raises the range's closed timestamp to at least its store's floor. Writes and grants fall above that.
-   This includes Freeze, so a merge inherits the right range's promise by taking the larger closed timestamp. A lock's holder still writes just above its grant (R28).
-3. **Votes.** A vote carries the voter's floor. A new leader's first entry closes the largest floor among its votes and its own. Its store's floor does not rise.
-4. **Rows.** A row gives a replica's term. A leader's row may also call the range *idle*, and then gives its applied index, descriptor and closed timestamp.
-   Idle means that it has applied its whole log, that the log ends in its own term, and that the range has no lock and is not frozen.
-5. **Closing.** A range is closed at T if its leader's row is idle, and a majority of that descriptor's voters, with the leader, answered for T with no later term.
-   The answers may come in any order. A store without the replica does not count, since a merge may have destroyed it. Only the row's own bounds are closed.
-6. **Reading.** A replica that has applied the row's index is exact up to T, for the keys that it still holds (R4). So the read must bring that index to the gate.
-7. **Feeds.** A round skips a closed range if its row's closed timestamp is no later than the checkpoint. Otherwise it asks for the changes, as in R41.
-   An unchanged row is not enough, because a write may be dated after the round that first listed it.
-8. **Sending only what changed.** An answer lists the rows that changed since the reader's cursor, which is a boot and a sequence. Another boot's cursor gets every row.
-   The reader takes such an answer only while its cursor is that answer's base.
+1. **The promise.** Asked to close T, a store raises its floor to T, syncs it, and lets each worker end its round. Only then does it read its rows. It refuses a T that is ahead of the clock's limit.
+2. **Entries.** A leader dates each entry of writes above its store's floor. Before any change it logs an empty entry that closes the floor, unless the range has done so.
+   So a Freeze hands the promise to the left range, and a change of members or a record of an incarnation hands it to voters that never gave it. A lock's holder still writes just above its grant (R28).
+3. **Votes.** A vote carries the voter's floor, and raises that of the candidate's store in memory. A leader that restarts needs new votes, so that need not be synced.
+4. **Rows.** A voter's row is its range's ID, generation, term and recorded incarnations. It gives one only once its own incarnation is recorded, and not while the voters are changing.
+   A leader also says whether the range is *idle*: it has applied its whole log, has no lock, is not frozen, and has written nothing since the time that the reader names.
+5. **Closing.** A range is closed at T if a majority of its voters give the same row for T, and its leader is among them and calls it idle. The answers may come in any order.
 
-A range that is not idle is closed as today. The rules hold because every later leader needs a vote from the majority that answered. That voter had not yet seen the later term, so its vote carries T.
+Every other range is read as before. The rules hold because every later leader needs a vote from the majority that answered. That voter had not yet seen the later term, so its vote carries T.
+
+Nobody reads a closed range at T: the reader knows that it has no changes. A later read at T, as at a pin, has the leader log an entry as it always did. So the gate did not change.
+A range whose read would have said more is never idle. That is one in doubt, one that has had a wrong replica, one that is being restored, and one that has collected the period's history.
+
+## A disk that goes back
+
+A store that returns with an old disk has forgotten its floor. R19 does not cover that by itself, and the model found two ways to lose a change:
+
+- B promises, and returns with an old disk. The range records B's new incarnation, and B then elects C, which never promised. So the record must carry the floor, which is rule 2.
+- B promises, returns and is recorded, and only then does the leader answer. The record came before the leader had a floor. So the two must name the same incarnations, which is rule 4.
+
+The floor is kept in the log, as the term of range 0, and not in the engine. The sync counter follows only the log, so a folder that was rolled back under a running kernel would otherwise pass for current.
+It also shares a sync with the writes, where a sync of the engine would pack every lock.
+
+## How the rows travel
+
+| option | verdict |
+| --- | --- |
+| Each answer lists the rows that changed since the reader's cursor. | It was modelled, in "feed_test.go" of the model until "kv: close a timestamp in idle ranges by a floor for each store". Every reader would keep three rows for each range, and each store a list of changes. |
+| Each store names runs of quiet ranges, with no terms or IDs. | Wrong. A store that is behind a merge would vouch for keys whose new range has a later term there. |
+| Stretches are cut at busy ranges, and carry a digest. | A follower applies late, so it would cut otherwise than its leader. The stretch is then read, which logs entries, which keeps it busy. |
+| **Stretches are cut by a hash of each range, and leaders list the exceptions.** | Chosen. Neither side keeps anything. An election or a split costs about 128 reads in one round. |
+
+A store still looks at each of its replicas for an answer. That took 400 ns for each, all of it waiting for memory, and about 350 once bounds were compared by their hashes. So a feed's interval grows with the idle ranges of the largest store.
+
+A span of fewer than 8 ranges is read. A scan asks only from 256 ranges on, since it waits for two syncs. It asks twice, as R23 visits twice.
+
+## Measured
+
+Three nodes shared three cores of a crowded machine. The ranges were nearly empty. These are single runs, and the figures before are those of 0ef29376.
+
+| 80,000 ranges | before | after |
+| --- | --- | --- |
+| `seam pin create` | failed; 5.3 s on 12 cores | 0.05 s, at 70,000 |
+| a feed of everything: a node's work for it, in cores | 0.67 | 0.045, and 0.008 in the reader |
+| a following backup: the same | 0.39 | 0.012 |
+| that backup's lag | 90 s | 2.7 s |
+
+The work is what the profiles show under the answers. A full backup still reads every range, and took 24 s. [A million ranges](a-million-ranges.md) has the scans, and a node's own idle cost.
 
 ## What the search found
 
-With every guard, nothing goes wrong. Each of 21 planted mistakes is caught. The default search takes about 11 s of CPU, and `-long` adds the last three rows.
-Where there are two ranges, each is closed in a search of its own, and the counts are added.
-
-| events, with any order of appends, applies and answers | states |
-| --- | --- |
-| a write, an election and a restart | 86,237 |
-| a write and two elections | 729,036 |
-| a lock and an election | 114,491 |
-| a write, a split and an election | 534,336 |
-| a write and a merge | 73,652 |
-| the same, with a deposed leader in the right range | 451,302 |
-| a lock and a merge | 164,746 |
-| the feed: three writes, three answers, and two restarts of the store or reader | 1,451,897 |
-| a write, a lock and an election | 2,079,145 |
-| a lock, a split and an election | 868,218 |
-| a write, a merge and an election | 12,814,856 |
+With every guard, nothing goes wrong. Each of 21 planted mistakes is caught. The default search takes about 15 s of CPU, and `-long` adds larger cases.
+It has three stores, and any order of appends, applies and answers. Its cases have writes, a lock, elections, a restart, an old disk, a split and a merge, two or three at a time.
 
 A frozen range looks like the idlest of all, but its keys may already be written in its neighbor, whose leader never promised. Three of the mistakes are of that kind.
 
+The simulator's seeds from 70,000,000,000 ask for floors 450 ms ahead of the clock, so that any write which ignored one would fall beneath it. Their feeds and scans skip what is idle, and each idle span is read afterwards.
+Storms leave few ranges idle, so each guard also has a script in `sim/scenario/idle_test.go`.
+
 ## What is not modelled
 
-- **Changes of members, and five voters.** Such a change is an entry, so by rule 2 it should carry the floor to new voters. Joint majorities must both answer.
-- **An old or empty disk forgets its floor.** It must not vote until it has applied an entry that was proposed after its return, by a leader that inherited the floor. Add floors to `model/recovery` to see whether R19 gives that. Do this first.
-- **Raft's details.** An election is one step, and an append brings the leader's whole log. There are no snapshots, thaws or restores. Only the answers are late or repeated.
-- **The two models together.** The feed's has one store, whose rows are true, and no splits. The reader must check that its closed rows cover its whole span.
-- **Pins and collection.** R38 should not change, since a pin only holds the GC limit. A pin or a feed from now must still begin above every range's closed timestamp, which the rows give.
-- **Clocks.** Every entry takes the earliest time that it may, so no answer needs one.
+- **Changes of members, and five voters.** They rest on rule 2, and only the simulator has them.
+- **Raft's details.** An election is one step, and an append brings the leader's whole log. There are no snapshots, thaws or restores.
+- **Two old disks at once.** If both that promised go back, the floor is lost, as acknowledged writes would be.
+- **Digests.** Two stretches that differ pass for the same with odds of 2^-64.
 
-## For the builder
-
-- Raising the floor and reading the rows must be ordered with each worker's proposals and votes. An entry that is dated but not yet in the log makes its range busy.
-- One request now moves the timestamps of a whole store. Refuse a T that is ahead of the cluster's clock.
-- Older releases send no floor with a vote, so this needs a new cluster version.
-- A round costs each store a sync and its changed rows. The reader should group idle ranges by their leader and voters, or its own work will still grow with their number.
-- An idle range that has lost its leader needs one election and one entry. A lost range still stops a feed that covers it.
+An idle range that has lost its leader needs one election. A lost range still stops a feed that covers it.
