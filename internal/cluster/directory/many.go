@@ -3,6 +3,7 @@ package directory
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -49,6 +50,35 @@ func (t *Table) LearnAll(routes []*seampb.Route) {
 	}
 }
 
+// All yields what Span returns for the whole keyspace, and has fetched each route into the processor's cache.
+func (t *Table) All() iter.Seq[*seampb.Route] {
+	return func(yield func(*seampb.Route) bool) {
+		var group []piece
+		cut, more := map[*seampb.Route]bool{}, true // as in Span
+		flush := func() {
+			prefetch.Each(group, routeDepth, func(p *piece, depth int) { fetchRoute(p.Value, depth) }, func(p *piece) {
+				if more && !cut[p.Value] {
+					if more = yield(p.Value); !bytes.Equal(p.End, p.Value.Range.End) {
+						cut[p.Value] = true
+					}
+				}
+			})
+			group = group[:0]
+		}
+		for p := range t.index.Load().Overlapping(keys.Span{}) {
+			if p.Value != nil {
+				group = append(group, p)
+			}
+			if len(group) == prefetch.Group {
+				if flush(); !more {
+					return
+				}
+			}
+		}
+		flush()
+	}
+}
+
 // A sortedRoute has the bytes of its start that most likely tell it from the others.
 type sortedRoute struct {
 	head  uint64
@@ -90,18 +120,20 @@ func sortFrom(routes []sortedRoute, offset int) {
 // These are how many calls of prefetchRoute fetch a route's start, and all of it.
 const startDepth, routeDepth = 3, 4
 
-func prefetchRoute(r *sortedRoute, depth int) {
+func prefetchRoute(r *sortedRoute, depth int) { fetchRoute(r.route, depth) }
+
+func fetchRoute(route *seampb.Route, depth int) {
 	switch depth {
 	case 0:
-		prefetch.Value(r.route)
+		prefetch.Value(route)
 	case 1:
-		prefetch.Value(r.route.Range)
+		prefetch.Value(route.Range)
 	case 2:
-		prefetch.Slice(r.route.Range.Start)
-		prefetch.Slice(r.route.Range.End)
-		prefetch.Slice(r.route.Range.Members)
+		prefetch.Slice(route.Range.Start)
+		prefetch.Slice(route.Range.End)
+		prefetch.Slice(route.Range.Members)
 	case 3:
-		for _, m := range r.route.Range.Members {
+		for _, m := range route.Range.Members {
 			prefetch.Value(m)
 		}
 	}

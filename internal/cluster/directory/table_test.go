@@ -108,6 +108,9 @@ func TestAgainstModel(t *testing.T) {
 			if got := table.Span(keys.Span{}, 0); !slices.Equal(got, want) {
 				t.Fatalf("seed %d: Span = %v, want %v", seed, got, want)
 			}
+			if got := slices.Collect(table.All()); !slices.Equal(got, want) {
+				t.Fatalf("seed %d: All = %v, want %v", seed, got, want)
+			}
 			if got := table.Span(keys.Span{}, 2); !slices.Equal(got, want[:min(2, len(want))]) {
 				t.Fatalf("seed %d: Span with a limit = %v, of %v", seed, got, want)
 			}

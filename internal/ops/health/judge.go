@@ -68,6 +68,8 @@ type judge struct {
 	// shrunk is set if the cluster once had enough nodes for three replicas, and has no more.
 	shrunk   bool
 	findings map[finding]*seampb.Finding
+	// found counts the calls of find.
+	found int
 }
 
 type finding struct {
@@ -81,7 +83,7 @@ type Asked func(keys.Span) int
 // Judge describes a cluster, in time that is linear in its stores and ranges. It keeps
 // the nodes, and fills in their counts of replicas and leaders.
 func Judge(nodes []*Node, table *directory.Table, cluster *placement.Cluster, asked Asked) *seampb.StatusResponse {
-	routes := table.Span(keys.Span{}, 0)
+	routes, kinds := sortOut(table.All(), asked)
 	j := judge{
 		StatusResponse: &seampb.StatusResponse{Ranges: uint32(len(routes))},
 		nodes:          make(map[uint64]*Node, len(nodes)), cluster: cluster, asked: asked, findings: map[finding]*seampb.Finding{},
@@ -89,11 +91,11 @@ func Judge(nodes []*Node, table *directory.Table, cluster *placement.Cluster, as
 	for _, n := range nodes {
 		j.nodes[n.Store] = n
 	}
-	for _, route := range routes {
-		for _, m := range route.Range.Members {
+	for _, k := range kinds {
+		for _, m := range k.first.Range.Members {
 			n := j.node(m.Store)
-			if n.Replicas++; m.Store == route.Leader && n.live() {
-				n.Leaders++
+			if n.Replicas += k.count; m.Store == k.first.Leader && n.live() {
+				n.Leaders += k.count
 			}
 		}
 	}
@@ -102,8 +104,11 @@ func Judge(nodes []*Node, table *directory.Table, cluster *placement.Cluster, as
 		j.Unavailable++
 		j.find(seampb.Finding_UNAVAILABLE, 0, fmt.Sprintf("no node that is up is known to hold %v", gap))
 	}
-	for _, route := range routes {
-		j.judgeRange(route)
+	for _, r := range routes {
+		if before := j.found; !r.kind.sound {
+			j.judgeRange(r.Route)
+			r.kind.sound = j.found == before && j.untroubled(r.Route)
+		}
 	}
 	slices.SortStableFunc(j.Findings, func(a, b *seampb.Finding) int {
 		return cmp.Or(cmp.Compare(a.Effect, b.Effect), cmp.Compare(b.Count, a.Count))
@@ -154,6 +159,7 @@ func (j *judge) listNodes() {
 }
 
 func (j *judge) find(effect seampb.Finding_Effect, rangeID uint64, reason string) {
+	j.found++
 	f := j.findings[finding{effect, reason}]
 	if f == nil {
 		f = &seampb.Finding{Effect: effect, Reason: reason}
