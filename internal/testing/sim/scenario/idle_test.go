@@ -119,11 +119,15 @@ func TestFrozenRangeIsBusy(t *testing.T) {
 }
 
 func TestRangeThatHasCollectedThePeriodIsNotIdle(t *testing.T) {
-	s := idleCluster(t, "put a 2", "put a 3", "mark written", "run 20m")
-	threshold := s.Nodes[0].Replica(1).GcThreshold
-	if threshold == 0 {
-		t.Fatal("nothing was collected")
+	s := idleCluster(t, "delete a", "delete p")
+	written := s.Nodes[0].Replica(1).Closed
+	for i := 0; s.Nodes[0].Replica(1).GcThreshold <= written; i++ {
+		if do(t, s, "run 4s", "get a recent"); i == 200 { // which keeps the closed timestamp ahead of the threshold
+			t.Fatal("nothing was collected")
+		}
 	}
+	threshold := s.Nodes[0].Replica(1).GcThreshold
+	closing{s.Inquire(keys.Span{}, threshold, s.Clock()), t, s}.expect("ABC", all)
 	closing{s.Inquire(keys.Span{}, threshold-1, s.Clock()), t, s}.expect("ABC", none)
 }
 
