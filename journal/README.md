@@ -84,7 +84,8 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [tail-latency](decisions/tail-latency.md) | How did the write p99 come down from seconds to milliseconds? |
 | [own-raft](decisions/own-raft.md) | Why does Seam implement Raft itself? |
 | [frames](decisions/frames.md) | How do thousands of ranges share one frame, one acknowledgement and one notice for each peer? |
-| [idle-ranges](decisions/idle-ranges.md) | How could a feed, a backup or a pin close an idle range without an entry in its log? Modelled, and not built. |
+| [idle-ranges](decisions/idle-ranges.md) | How does a feed, a backup or a pin close an idle range without an entry in its log? |
+| [a-million-ranges](decisions/a-million-ranges.md) | Why did a restart collapse among 80,000 ranges, and what else grew with their number or their size? |
 | [last-write](decisions/last-write.md) | How does the log sync once for a write, and still tell damage from a tear? |
 | [many-ranges](decisions/many-ranges.md) | What does a write cost among thousands of ranges, and what made its tail long there? |
 | [logs-for-an-absent-follower](decisions/logs-for-an-absent-follower.md) | How much of a log should be kept for a follower that is away? |

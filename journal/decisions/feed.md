@@ -10,7 +10,7 @@ Only the chosen design was built. The others were argued, and have no numbers.
 | option | verdict |
 | --- | --- |
 | A watched replica copies what it applies into a buffer, and pushes that | It is the quickest, and the cheapest for each change. But it is a second path beside history, which catching up needs anyway. The two must be joined exactly at every split, merge, snapshot and election, and a slow reader needs a rule of its own. |
-| A floor on writes for each store, so that idle ranges resolve with no entry | It changes what a vote promises, and has no model. It is the next step if idle ranges cost too much. |
+| A floor on writes for each store, so that idle ranges resolve with no entry | It changes what a vote promises. It was [built later](idle-ranges.md). |
 | **Read history in rounds, as a following backup does** | Chosen. The ranges gained only the lookup of previous values. |
 
 The Go client makes the reads itself. So no node sorts or holds its changes, and the client's retries are its failover. A node's own client does the same for gRPC and etcd.

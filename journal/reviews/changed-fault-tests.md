@@ -1921,3 +1921,13 @@ No earlier seed or scenario is judged differently. Two checks are looser in the 
 | `TestNodeServesNoDataUntilItHasHeardTheTime` | The keeper's two calls are among those that are open. | They are for nodes alone, and serve no data. A sole keeper would otherwise wait for the node that waits for it. |
 | `TestStatefulSet` | It also runs the `preStop` hook. | It is new. |
 - The scenarios `upgrade` and its calm twin also send a ceiling, a deadline and a computed key between their steps, which must be refused until the upgrade is final. Their faults and limits are as they were.
+
+## Floors, and many ranges
+
+**Awaiting a second reader.** No fault's limit, timing, workload or seed changed.
+
+| test | what changed | why |
+| --- | --- | --- |
+| The model in `floors` | It has an old disk, and a leader inherits its votes' floor without an entry. Its second model, of rows sent by cursor, is gone. | The first is what was built, and the second [was not](../decisions/idle-ranges.md#how-the-rows-travel). |
+| `TestStoreOfAnySizeChecksAllItsRangesWithinAnHour`, `TestSmallStoreChecksNoFasterThanItsRate` | `TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns` replaces them. | A large store no longer checks all within an hour, and a small one may read 16 MiB a second in place of 12. |
+| `TestHalfOfAPartitionCountsAsOutnumbered` | It passes sets of voters in place of routes. | The function takes those. |

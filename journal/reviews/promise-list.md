@@ -216,6 +216,8 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P292 | `seam node may-stop` succeeds only if each of the node's ranges goes on without it. | *`TestNodeMayStopOnlyOnceADeadFellowIsReplaced`*, *`TestStatefulSet`* |
 | P293 | After the loss of any two of five or more machines, settings change, a bystander can be drained, and a new node gets ready. | *`TestLostRangeHoldsUpNoBystander`* |
 | P294 | A distant zone leads the spans whose policy names it. A zone that is away is not copied for twelve times `node.dead-after`. | *`TestDistantRegionLeadsOnlyIfAskedAndWell`*, *`TestRegionThatIsAwayIsNotCopied`* |
+| P275 | A feed, a backup, a pin or a wide scan logs nothing in idle ranges, and misses no later write to one, through elections, merges, restarts and an old disk. | `feed`, `feed-copy`, `backup`; *`TestFeedSkipsIdleRangesAndMissesNoWriteToThem`*, *`TestFloorsInStorms`*, *`TestRangeLogsTheFloorBeforeItTrustsAnOldDisk`* |
+| P276 | `range.max-bytes` holds among any number of ranges if it is set. Consistency checks read under 20 MB a second on a node. | *`TestRangesGrowWithTheirNumberUnlessTheLimitIsSet`*, *`TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns`*. No run has had such a node. |
 | P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | `backup-partial`; *`TestBackupGoesOnBesideALostRange`* |
 | P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | *`TestKeysExpireAndNeverEarly`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
