@@ -605,3 +605,6 @@ Some of these were limits that the manual or the journal had admitted.
 | [The packages took a late refusal for the answer to a lost attempt](refusal-after-a-lost-attempt.md) | |
 | [A client that had been suspended dated a request before the restore](date-from-a-suspended-client.md) | |
 | [A backlog kept the other coordinators out](bug-backlog-kept-other-coordinators-out.md) | |
+| [Slow add locks starved gets, writes and declines](slow-add-locks-starve-claims.md) | |
+| [Adds behind a lost home's lock stopped the transactions on other keys](deferred-adds-fill-the-memory.md) | |
+| [Two lines of one account had the same commit time](lines-with-one-commit-time.md) | |

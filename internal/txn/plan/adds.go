@@ -26,9 +26,10 @@ type Adding struct {
 }
 
 // Quiet reports whether an add lock will do for a leg (R60). Its steps must all be adds, in one branch, and nothing may depend on their total but floors.
+// A time in a key must be the counter's alone, and two sessions could choose the same.
 func (p *Plan) Quiet(leg int) (a Adding, ok bool) {
 	l := &p.Legs[leg]
-	if !l.adds || l.report != reportNothing || len(l.checks) > 0 || leg == p.Name || p.Txn.Ordered || len(p.steps) > mostQuietSteps ||
+	if !l.adds || l.report != reportNothing || len(l.checks) > 0 || leg == p.Name || p.Txn.Ordered || p.stamps || len(p.steps) > mostQuietSteps ||
 		slices.ContainsFunc(p.Legs, func(l Leg) bool { return l.IsSpan() }) {
 		return a, false
 	}

@@ -28,6 +28,8 @@ const (
 	maxClaims = 32
 	// maxKeyClaims is the same for keys that have add locks.
 	maxKeyClaims = 64
+	// A lock's life counts up to longestLife, and is forgotten in lifeFade times as long.
+	longestLife, lifeFade = 2 * time.Second, 4
 	// maxListed is the most locks in one response.
 	maxListed = 1024
 	// A listing is made on the worker. After one of more than cheapListing bytes, the next
@@ -157,7 +159,7 @@ func (q *Queue) claimed() (list []byte) {
 		if !e.IsSpan() {
 			continue
 		}
-		if lock := q.machine.Data.Locks.Earliest(e); lock == nil || q.host.Now() < lock.At+q.leading.sweeper.patience() {
+		if lock := q.machine.Data.Locks.Earliest(e); lock == nil || !q.isOverdue(lock) {
 			list, claims = steps.AppendLock(list, steps.Lock{Extent: e}), claims+1
 		}
 	}
@@ -188,8 +190,25 @@ func (q *Queue) keysClaimed(list []byte) []byte {
 	return list
 }
 
+// isOverdue reports whether a lock's home may be away. Between regions, or under overload, every lock outlasts the
+// sweeper's patience. If that were enough, each claim would lapse before the locks that it waits for had gone.
 func (q *Queue) isOverdue(lock *locks.Record) bool {
-	return q.host.Now() >= lock.At+q.leading.sweeper.patience()
+	now := q.host.Now()
+	return now >= lock.At+max(q.leading.sweeper.patience(), 2*q.leading.lockLife.at(now))
+}
+
+// lockLife is about how long the slower of a range's locks have lately been held.
+type lockLife struct{ longest, notedAt time.Duration }
+
+func (l lockLife) at(now time.Duration) time.Duration { return l.longest - (now-l.notedAt)/lifeFade }
+
+// noteUnlock goes by the first of a step's parts.
+func (q *Queue) noteUnlock(parts []byte) {
+	for p := range steps.Parts(parts) {
+		now, held := q.host.Now(), min(time.Duration(q.env.Peers.Now()-p.Grant), longestLife)
+		q.leading.lockLife = lockLife{max(held, q.leading.lockLife.at(now)), now}
+		return
+	}
 }
 
 func (q *Queue) listLocks(c Call, op *seampb.RangeOp) {

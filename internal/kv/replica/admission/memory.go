@@ -7,6 +7,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // Locks and span deletes stay in the memory of every replica. A leader takes more only while its own store has room for them,
@@ -45,9 +46,22 @@ func setPart(total *atomic.Int64, part *int64, size int64) {
 }
 
 // locksAreFull reports whether locks and batches have had their share of the range's memory, or of the store's.
-func (q *Queue) locksAreFull() bool {
+func (q *Queue) locksAreFull() bool { return q.locksTakeOneIn(1) }
+
+// addsPileUp reports whether locks have had half of either share, and one of the range's is overdue. The adds that are deferred
+// behind that stay for as long as its home is away, and must leave the other half to the keys that it does not concern (R62).
+func (q *Queue) addsPileUp() bool {
+	table := q.machine.Data.Locks
+	if !q.locksTakeOneIn(2) || len(table.Piles(nil)) == 0 { // without any, a replica may be of release 0.3, and misread the fence
+		return false
+	}
+	lock := table.Earliest(steps.Everything)
+	return lock != nil && q.isOverdue(lock)
+}
+
+func (q *Queue) locksTakeOneIn(parts int64) bool {
 	total := q.env.Settings().NodeMemory
-	return q.countedLocks >= memory.Holds(total) || q.shared.lockBytes.Load() >= memory.PlanFor(total).Holds
+	return parts*q.countedLocks >= memory.Holds(total) || parts*q.shared.lockBytes.Load() >= memory.PlanFor(total).Holds
 }
 
 func (q *Queue) tombstoneShare() int64 {

@@ -318,10 +318,11 @@ const whyDisputed = "its replicas hold different data, and nothing shows which i
 // leadership is what a replica has only while it leads, for one term.
 type leadership struct {
 	*controller.Controller
-	scans   scanFences
-	sweeper sweeper
-	rivals  rivals
-	large   map[string]largeWrite
+	scans    scanFences
+	sweeper  sweeper
+	rivals   rivals
+	lockLife lockLife
+	large    map[string]largeWrite
 	// The newest entry of writes is at newestIndex, and would raise the closed
 	// timestamp to newestProposed.
 	newestIndex    uint64

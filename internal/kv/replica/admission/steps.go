@@ -67,6 +67,9 @@ func (q *Queue) refusals(fenced bool) refusals {
 	r := refusals{fenced: fenceAll}
 	if !fenced {
 		r.fenced, r.rivals = q.keysClaimed(q.claimed()), q.withoutStranded(q.leading.rivals.expire(q.host.Now()))
+		if q.addsPileUp() {
+			r.fenced = steps.AppendLock(r.fenced, steps.Lock{Extent: steps.Everything, Flags: steps.Joined})
+		}
 	} else if q.leading.scans.anyStarved(q.host.Now()) {
 		r.fenced = barAll
 	}
@@ -140,6 +143,9 @@ func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
 	}
 	if len(w.Step.Locks) > 0 && q.leading != nil {
 		q.leading.rivals.note(w.Step, response.Step, q.host.Now()+2*q.commits.hold(grace))
+	}
+	if w.Step.Unlocks() && q.leading != nil {
+		q.noteUnlock(w.Step.Parts)
 	}
 	if len(w.Step.Parts) > 0 && q.raft.Replicator().Ration() != 0 {
 		response.Step.Pause = int64(max(q.rate.nextRation()-q.host.Now(), 0))
