@@ -8,3 +8,7 @@ So the first coordinator held a third of the accounts exclusively while the othe
 **The fix.** Both are now settled late: the locks as the transaction is admitted, and the asking as it is answered. `TestBacklogTakesAddLocksOnceOtherNodesCoordinate` checks the first.
 
 With 60,000 transfers under way among 20,000 even accounts, on four crowded cores, 2,388 were sent back in 6 s before the fix and 158 after. 28,282 failed before and 5,126 after, against 14,442 and 28,562 with one coordinator. Those are single runs.
+
+**What is left.** The test was then run in pairs, with and without spreading, each on two crowded cores that the clients shared. At 60% of the capacity, spreading took 30 s to recover against 15, and in a second pair both took 5.
+So a node no longer asks for it while its rounds take over 0.2 s. In three pairs after that, both recovered within 15 s twice. Once, at two thirds of the capacity, neither had after 20 s, and the one that could spread was further behind.
+At the full capacity both carried next to nothing, since the clients' retries took the cores. That is no effect of add locks, and is not fixed.

@@ -58,11 +58,11 @@ It costs a record eight bytes for each such key. Receipts last as long as the hi
 
 | question | chosen | and not |
 | --- | --- | --- |
-| When do transactions spread? | When the first coordinator's batches are large for 0.3 s. | Always. That takes 1.6 times the CPU at 5,000 a second for the same latency, and has scans and exact reads meet add locks for no gain. |
+| When do transactions spread? | When the first coordinator's batches are large for 0.3 s, unless its rounds are very slow. | Always. That takes 1.6 times the CPU at 5,000 a second for the same latency, and has scans and exact reads meet add locks for no gain. |
 | Where is a receipt? | In the version's nonce, which a transaction had no use for. A second session's at that timestamp is a record. | A new format of versions. |
 | What becomes of a key that is absent, or nearly empty? | A lone Lock gets it exclusively, in the same step. So most declines take no further round. | A refusal, as in the prototype. |
 | Who waits for a busy key? | Only the first coordinator has a place in line. Another waits for about three rounds, and then sends the transaction back. The client remembers the key for 0.1 to 1.6 s. | A second, exclusive session. All adds to the key then stop for each of its turns. |
-| What if most transactions have a contended key? | The client stops spreading for a minute. | Going on. That gained a tenth on separate cores, and lost a third where the nodes shared theirs. |
+| What if most transactions have a contended key? | The client stops spreading for a minute. | Going on. That gained a tenth on separate cores, and seemed to lose where the nodes shared theirs. |
 | How does a get find a gap? | It claims the key at once, and that keeps out only locks that would join another. | The prototype's claim after 10 ms, under which gets starved for 8 s. |
 | Where do deferred adds wait? | In records of 256, of which a full one is written again only when it loses some. There are 512 at most. | Records under their key, which every replica would read for each Lock. |
 

@@ -13,6 +13,8 @@ const (
 	window, fullWindows = 100 * time.Millisecond, 3
 	// Rounds are shorter once the load is spread. At about a third of the load that began it, all nodes' batches together are this many times smaller.
 	smallerWhenCalm = 6
+	// If a round takes slowRound, the machines are the limit. More batches at once would only be slower, until their transactions ran out of time.
+	slowRound = 200 * time.Millisecond
 	// lasts is how long a node goes on asking for it, or expecting it, with no further reason.
 	lasts = time.Second
 )
@@ -50,12 +52,13 @@ func (s *spreader) review(now time.Duration, transactions, batches uint64, from,
 	if batches == s.batches && !idle {
 		return
 	}
-	size := int64((transactions - s.transactions) / max(batches-s.batches, 1))
+	rounds := max(batches-s.batches, 1)
+	size, round := int64((transactions-s.transactions)/rounds), (now-s.began)/time.Duration(rounds)
 	s.began, s.transactions, s.batches = now, transactions, batches
-	if s.full++; size < from || idle {
+	if s.full++; size < from || round > slowRound {
 		s.full = 0
 	}
-	goesOn := s.seen.Swap(false) && size > 1 && size*nodes*smallerWhenCalm >= from
+	goesOn := s.seen.Swap(false) && size > 1 && round <= 2*slowRound && size*nodes*smallerWhenCalm >= from
 	if from > 0 && nodes > 1 && (s.full >= fullWindows || goesOn) {
 		s.asksUntil.Store(int64(now + lasts))
 	}

@@ -26,8 +26,12 @@ func TestSpreadingBeginsUnderALastingLoadAndEndsWithIt(t *testing.T) {
 		{"its share of those", 30, 70, true, 400, 3, true},
 		{"a lull", 3, 5, true, 400, 3, true},
 		{"a light load", 30, 10, true, 400, 3, false},
+		{"slow rounds", 30, 4000, true, 400, 3, false},
 	} {
 		for range c.windows {
+			if c.what == "slow rounds" {
+				now += 2 * slowRound
+			}
 			if c.spread {
 				s.see(now)
 			}
