@@ -104,7 +104,7 @@ func (c Config) lanes() int {
 	if c.Rate == 0 {
 		return max(1, min(runtime.GOMAXPROCS(0)/4, c.Concurrency/64))
 	}
-	return max(1, min(runtime.GOMAXPROCS(0)/2, int(c.Rate/float64(c.Shards)/laneRate)+1))
+	return max(1, min(runtime.GOMAXPROCS(0)/2, int(c.Rate*c.peak()/float64(c.Shards)/laneRate)+1))
 }
 
 func (r *run) newLanes() []*lane {

@@ -40,6 +40,12 @@ func valueSize(x uint64, large float64) int {
 	return minValue + int(x%(maxValue-minValue+1))
 }
 
+// peak returns how many times the mean rate a burst has.
+func (s Shape) peak() float64 {
+	burst := max(s.Burst, 1)
+	return burst / (1 + burstShare*(burst-1))
+}
+
 // due returns when a request is, that steady traffic would have so long after its start.
 func (s Shape) due(steady time.Duration) time.Duration {
 	if s.Burst <= 1 {
