@@ -13,7 +13,7 @@ import (
 	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
-// packBytes is about the size of the largest pack. Pebble allocates anew for each block of 256 KiB or more that it writes.
+// packBytes is the size of the largest pack, unless that has one item. Pebble allocates anew for each block of 256 KiB or more that it writes.
 const packBytes = 64 << 10
 
 // packs make changes durable that cannot wait for their buffer's flush. A pack is one of Pebble's
@@ -160,15 +160,21 @@ func (e *Engine) packDue() ([]trackMark, error) {
 		_ = b.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+total+total/64)) // an empty one is sound
 	}
 	defer b.Reset()
+	endPack := func(at position) {
+		p.count, p.newest, p.some = p.count+1, uint64(at>>32), true
+		_ = b.Set(packKey(p.newest, p.count), p.encoded, nil) // a batch in memory cannot fail
+		p.encoded = p.encoded[:0]
+	}
 	for i, at := range links {
 		_, size := readLink(itemAt(at))
 		for it := itemAt(at)[linkSize:size]; len(it) > 0; it = it[it.Size():] {
+			if len(p.encoded) > 0 && len(p.encoded)+int(it.Size()) > packBytes {
+				endPack(at)
+			}
 			p.encoded = appendBytes(appendBytes(append(p.encoded, byte(it.Op())), it.Key()), it.Value())
 		}
-		if i+1 == len(links) || links[i+1]>>32 != at>>32 || len(p.encoded) >= packBytes {
-			p.count, p.newest, p.some = p.count+1, uint64(at>>32), true
-			_ = b.Set(packKey(p.newest, p.count), p.encoded, nil) // a batch in memory cannot fail
-			p.encoded = p.encoded[:0]
+		if i+1 == len(links) || links[i+1]>>32 != at>>32 {
+			endPack(at)
 		}
 	}
 	if cap(p.encoded) > maxIdleBatch {
