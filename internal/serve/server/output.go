@@ -91,7 +91,7 @@ func (st *stream) encode(field protowire.Number, m frame.Message, size int, cost
 
 // wakeSender runs under mu.
 func (st *stream) wakeSender() {
-	if !st.woken && !st.holding && st.mayWrite(time.Since(st.s.epoch)) {
+	if !st.woken && !st.holding {
 		st.woken = true
 		signal(st.wake)
 	}

@@ -11,7 +11,7 @@ import (
 // batch, waking the sender's thread would cost more than all the rest.
 func (st *stream) answer(conn batches) error {
 	st.mu.Lock()
-	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued() && st.mayWrite(time.Since(st.s.epoch))
+	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued()
 	st.holding = false
 	st.mu.Unlock()
 	switch {
@@ -54,7 +54,6 @@ func (st *stream) flush(conn batches) (ending, err error) {
 		st.taken, st.open = append(st.taken, st.open), nil
 	}
 	st.cork.Wrote(time.Since(st.s.epoch))
-	st.usedSlot()
 	pinged := st.pinged
 	if st.pinged, st.woken = false, false; st.inFlight == 0 {
 		ending = st.ending

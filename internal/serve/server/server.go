@@ -115,7 +115,6 @@ type Server struct {
 	feeds   feedReports
 	readers chan lentReads
 	large   largeReads
-	slots   slots
 	// refusals limits the lines of the log about admin actions by those who are no admins.
 	refusals *rate.Limiter
 	// turningAway bounds the connections that are being told that there is no place, and turnedAway the lines about them.
@@ -148,7 +147,6 @@ func New(cfg Config) *Server {
 	s.pool = memory.NewPool(cfg.Memory.Clients, cfg.Memory.Connections)
 	s.callers.bySerial, s.self = map[string]*caller{}, newCaller(true)
 	s.decoded = semaphore.NewWeighted(memory.Overdraft * cfg.Memory.Clients)
-	s.slots.length = coreSlot / time.Duration(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 	s.large.places = placesFor(cfg.Memory.Reads)
 	s.refusals = rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
 	s.turningAway, s.turnedAway.Interval = semaphore.NewWeighted(turnedAwayAtOnce), 10*time.Second

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -52,9 +51,6 @@ type stream struct {
 	ending   error // why no more requests are taken
 	ended    bool  // responses have nowhere to go
 	holding  bool  // the reader will see to the chunks, so the sender need not wake
-	// slot is when it may next be written to, or 0 if it has not asked.
-	slot      time.Duration
-	slotTimer *time.Timer
 
 	// sending guards the rest, and is held while responses are written.
 	sending sync.Mutex
@@ -80,8 +76,6 @@ func (s *Server) serveStream(conn batches) error {
 	st := &stream{s: s, ctx: conn.Context(), grant: certs.GrantIn(conn.Context()), caller: s.callerIn(conn.Context()), account: memory.AccountOf(conn.Context())}
 	st.wake, st.drained = make(chan struct{}, 1), make(chan struct{}, 1)
 	st.cork = cork.Cork{Gap: sendGap, Busy: busyResponses, Release: func() { signal(st.wake) }}
-	st.slotTimer = time.AfterFunc(math.MaxInt64, st.cork.Release)
-	defer st.slotTimer.Stop()
 	f, isFramed := conn.(*framed)
 	if isFramed {
 		st.turn = &f.turn
