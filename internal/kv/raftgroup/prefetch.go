@@ -32,8 +32,10 @@ func (g *Group) Prefetch(depth int) {
 
 // PrefetchShared fetches what other goroutines read of the group. It may be called from anywhere.
 func (g *Group) PrefetchShared() {
-	prefetch.Value(&g.id)
-	prefetch.Value(&g.log.shared)
+	if g != nil { // as in Prefetch
+		prefetch.Value(&g.id)
+		prefetch.Value(&g.log.shared)
+	}
 }
 
 // CommitDepth is how many calls of PrefetchCommit, with depths from 0 up, fetch what SaveCommit uses.
