@@ -1,0 +1,37 @@
+# Many clients
+
+## The problem
+
+With 64 clients three nodes keep about half of the peak that they have with 4. The aim was 85%. **It is missed.**
+
+A write to a socket costs a node 5 to 8 µs on these virtual machines, which is most of what a whole request costs in a large batch. Each of many clients has few requests at a time, so nearly every one has packets of its own.
+With 64 clients, writing to them took 19% of a node's profile, and reading its sockets 8%.
+
+## How it is measured
+
+    bench/job.sh peak --node-cpus 0/2/4 --driver-cpus 8-31 --accounts 30000 --ranges 81 --duration 4s -- --clients 64 --concurrency 1536
+
+The driver used to have one client for each lane at most. A lane now gives its requests to several in turn.
+The nodes have one core each, because the driver pays for packets too, and is otherwise the limit. Their data was on tmpfs. Each row is one run.
+
+## A bound on all of a node's writes lost
+
+A [cork](fewer-writes.md) spaces out the writes of one busy connection, and none of these is busy. So the node was given a budget for all of them together.
+Beyond it, a stream that was owed further answers waited for a slot, and took along those that had come by then. A caller's last answer never waited.
+
+| 1,536 requests in flight | thousands of ops/s | the nodes' µs an op | the driver's | write p50, ms |
+| --- | --- | --- | --- | --- |
+| 4 clients | 321 | 9.3 | 11 | 7.7 |
+| 64 clients | 142 | 21.1 | 50 | 23 |
+| a slot each 160 µs, and a wait of 4 ms at most | 142 | 21.1 | 40 | 17 |
+| a slot each 400 µs, and 10 ms | 141 | 21.2 | 34 | 12 |
+
+The driver got fewer packets, and the peak did not move. In a closed loop an answer that is held also holds back the next request, so the batches between the nodes shrink instead.
+"server: bound the writes to all clients together" is undone by "server: take the bound on writes out again".
+
+## The floor
+
+At this concurrency a connection has 8 requests in flight. If all 8 shared one read and one write, those would add about 1.3 µs to 9.3, and leave 87% of the peak.
+That needs every quick read to wait for the slowest write beside it. So 85% is about the limit of the machine, and no policy for sockets comes near it.
+
+Not tried: one system call for many sockets, by io_uring. It would save only the calls, and most of the cost is TCP's own. Gateways that join many clients' requests would move the cost off the nodes, and add a hop.
