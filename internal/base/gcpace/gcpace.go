@@ -17,18 +17,19 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 )
 
-// every is the usual time between the collections of a process that makes little garbage. One slows
-// a busy node's requests for a tenth of a second, so that waits until its heap is full.
+// every is the usual time between collections. One slows requests for tens of
+// milliseconds, on each of a range's replicas, so this keeps them out of the p99.
 const every = 30 * time.Second
 
 // busyBytes is what a process must allocate in a second for memory to be made ready.
 const busyBytes = 1 << 20
 
-// Run has collections come by time, or as the garbage reaches most bytes, until ctx ends. It
+// Run collects by time, or before the garbage passes most bytes, until ctx ends. It
 // affects the whole process, and does nothing if GOGC is set.
 //
-// It leaves a full heap to the runtime, since runtime.GC would take a second processor from
-// the requests for as long as the sweep lasts (journal/decisions/pauses.md).
+// It starts the collections itself, and keeps the runtime's own goal beyond them as a
+// backstop. The nearer the heap is to that goal, the more of the marking falls on
+// whoever allocates, which would be the requests.
 //
 // A large heap gets huge pages, and gets them ahead of need, so that no request waits for the kernel (journal/decisions/steady-tail.md).
 func Run(ctx context.Context, most uint64) {
@@ -37,9 +38,9 @@ func Run(ctx context.Context, most uint64) {
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	huge := hugeRegion(most + most/4)
-	lastAllocated, collections := readHeap().allocated, uint64(0)
+	lastAllocated := readHeap().allocated
 	for due, percent := nextDue(), 100; ; {
-		if fitting := int(max(100, 105*most/readHeap().live)); fitting != percent { // setting it stops the world
+		if fitting := int(max(100, 125*most/readHeap().live)); fitting != percent { // setting it stops the world
 			percent = fitting
 			debug.SetGCPercent(percent)
 		}
@@ -49,11 +50,9 @@ func Run(ctx context.Context, most uint64) {
 		heap := readHeap()
 		nextSecond := heap.allocated - lastAllocated
 		lastAllocated = heap.allocated
-		if heap.collections != collections {
-			collections, due = heap.collections, nextDue()
-		}
-		if heap.garbage >= heap.live && heap.garbage < most/2 && time.Now().After(due) {
+		if heap.garbage >= heap.live && (heap.garbage+nextSecond > most || time.Now().After(due)) {
 			runtime.GC()
+			due = nextDue()
 		} else if used := heap.live + heap.garbage; nextSecond >= busyBytes {
 			huge.prefault(used, used+min(2*nextSecond, most/8))
 		}
@@ -64,11 +63,11 @@ func Run(ctx context.Context, most uint64) {
 func nextDue() time.Time { return time.Now().Add(every*3/4 + rand.N(every/2)) }
 
 // heap is in bytes. All that was allocated since the last collection counts as garbage.
-type heap struct{ live, garbage, allocated, limit, collections uint64 }
+type heap struct{ live, garbage, allocated, limit uint64 }
 
 func readHeap() heap {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
 	metrics.Read(samples)
 	live := max(samples[0].Value.Uint64(), 4<<20) // the runtime counts no less
-	return heap{live, max(samples[1].Value.Uint64(), live) - live, samples[2].Value.Uint64(), samples[3].Value.Uint64(), samples[4].Value.Uint64()}
+	return heap{live, max(samples[1].Value.Uint64(), live) - live, samples[2].Value.Uint64(), samples[3].Value.Uint64()}
 }

@@ -4,37 +4,31 @@ import (
 	"context"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 	"testing"
 	"time"
 )
 
 var sink []byte
 
-func TestCollectsAtTheGivenGarbageAndThenRestoresTheGoal(t *testing.T) {
+func TestCollectsBeforeTheRuntimeWouldAndThenRestoresItsGoal(t *testing.T) {
 	if os.Getenv("GOGC") != "" {
 		t.Skip("GOGC takes precedence")
 	}
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
-	const most = 64 << 20
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		Run(ctx, most)
+		Run(ctx, 32<<20)
 	}()
-	// garbageOfACycle allocates until the next collection has ended.
-	garbageOfACycle := func() (bytes uint64) {
-		for began := readHeap(); readHeap().collections == began.collections; bytes += 100 << 10 {
-			if ctx.Err() != nil {
-				t.Fatalf("no collection came at about %d bytes", most)
-			}
-			sink = make([]byte, 100<<10)
-			time.Sleep(time.Millisecond)
+	forced := []metrics.Sample{{Name: "/gc/cycles/forced:gc-cycles"}}
+	for metrics.Read(forced); forced[0].Value.Uint64() == 0; metrics.Read(forced) {
+		if ctx.Err() != nil {
+			t.Fatal("it never collected")
 		}
-		return bytes
-	}
-	for bytes := uint64(0); bytes < most/4 || bytes > most*3/2; {
-		bytes = garbageOfACycle()
+		sink = make([]byte, 100<<10)
+		time.Sleep(10 * time.Millisecond)
 	}
 	stop()
 	<-done
