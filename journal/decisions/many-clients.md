@@ -4,7 +4,7 @@
 
 With 64 clients three nodes keep about half of the peak that they have with 4. The aim was 85%. **It is missed.**
 
-A write to a socket costs a node 5 to 8 µs on these virtual machines, which is most of what a whole request costs in a large batch. Each of many clients has few requests at a time, so nearly every one has packets of its own.
+A write to a socket costs about 7 µs on these virtual machines, going by the profiles. That is most of what a whole request costs in a large batch. Each of many clients has few requests at a time, so nearly every one has packets of its own.
 With 64 clients, writing to them took 19% of a node's profile, and reading its sockets 8%.
 
 ## How it is measured
@@ -25,6 +25,8 @@ Beyond it, a stream that was owed further answers waited for a slot, and took al
 | 64 clients | 142 | 21.1 | 50 | 23 |
 | a slot each 160 µs, and a wait of 4 ms at most | 142 | 21.1 | 40 | 17 |
 | a slot each 400 µs, and 10 ms | 141 | 21.2 | 34 | 12 |
+
+With 12,288 in flight and no slots, 4 clients got 405,000 ops/s and 64 got 246,000, which is 61%. The sets of runs waited 15 and 50 s for their host, in six minutes each.
 
 The driver got fewer packets, and the peak did not move. In a closed loop an answer that is held also holds back the next request, so the batches between the nodes shrink instead.
 "server: bound the writes to all clients together" is undone by "server: take the bound on writes out again".
