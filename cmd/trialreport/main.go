@@ -1,0 +1,5 @@
+package main
+
+import "github.com/seamkv/seam/internal/base/trial"
+
+func main() { trial.Report() }
