@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/base/trial"
 )
 
 // mostSpare bounds the ops that a lane keeps after a stall.
@@ -82,11 +81,6 @@ func (l *lane) finish(o *op, err error) {
 	if err != nil {
 		l.failures.add(err)
 		note.took = max(note.took, l.Timeout)
-	}
-	if o.class == write && now/10%4 == 0 {
-		trial.Note(trial.Write, note.took)
-	} else if o.class != write && o.class != followerRead && now/10%16 == 0 {
-		trial.Note(trial.Read, note.took)
 	}
 	l.inboxMu.Lock()
 	defer l.inboxMu.Unlock()

@@ -103,7 +103,7 @@ func (fs *FS) shrink(d doomed) {
 		}
 		time.Sleep(closeTimeout / 100)
 	}
-	for size := d.size - stepBytes; size > 0 && fs.hasRoom(d.Name()) && d.cut(size) == nil && d.Sync() == nil; size -= stepBytes {
+	for size := d.size - stepBytes; size > 0 && fs.hasRoom(d.Name()) && d.Truncate(size) == nil && d.Sync() == nil; size -= stepBytes {
 		time.Sleep(rest)
 	}
 }

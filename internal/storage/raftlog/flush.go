@@ -3,10 +3,6 @@ package raftlog
 import (
 	"fmt"
 	"slices"
-	"syscall"
-	"time"
-
-	"github.com/seamkv/seam/internal/base/trial"
 )
 
 const (
@@ -82,10 +78,6 @@ func (l *Log) enqueueLocked(records []byte) uint64 {
 // callback ever runs again.
 func (l *Log) Flush() error {
 	for {
-		if wait := 900*time.Microsecond - time.Since(flushedAt); wait > 0 && trial.On("P") {
-			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(wait))), nil)
-		}
-		flushedAt = time.Now()
 		if err := l.flushOnce(); err != nil {
 			return err
 		}
@@ -98,8 +90,6 @@ func (l *Log) Flush() error {
 		}
 	}
 }
-
-var flushedAt time.Time
 
 // flushOnce makes everything queued so far durable.
 func (l *Log) flushOnce() error {
@@ -130,21 +120,11 @@ func (l *Log) flushOnce() error {
 		offset := s.offset(f.position)
 		f.bytes = padToPage(f.bytes, offset)
 		var err error
-		before := trial.Stat()
-		began := time.Now()
-		if copied && trial.On("n") {
-			err = s.write(f.bytes, offset)
-		} else if copied && !trial.On("t") {
+		if copied {
 			err = s.writeTwice(f.bytes, offset, l.copier.lay(s, unpadded, sequence, &l.mark.tail), sequence)
 		} else if err = s.write(f.bytes, offset); err == nil {
 			err = l.vouch(sequence)
 		}
-		if s.grown {
-			trial.Note(trial.X1, time.Since(began))
-		} else if !copied {
-			trial.Note(trial.X2, time.Since(began))
-		}
-		trial.NoteSync(time.Since(began), before, copied, s.grown)
 		if err != nil {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
 			return l.failure

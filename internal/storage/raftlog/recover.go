@@ -99,7 +99,7 @@ func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
 		return nil, corrupt("it ends at sync %d, though %s shows that it had reached %d", rec.sequence, l.opts.MarkPath, l.mark.reached())
 	case rec.sequence+1 < rec.copied:
 		return nil, corrupt("it ends at sync %d, though it has a copy from sync %d", rec.sequence, rec.copied)
-	case false && !rec.nextIsTorn():
+	case rec.replay.announced && !rec.nextIsTorn():
 		return nil, corrupt("it ends at sync %d, and the place for the next one's copy is damaged", rec.sequence)
 	}
 	l.sequence.Store(rec.sequence)
