@@ -60,6 +60,27 @@ A node took 2.7 s to start, of which reading the logs was 1.0 and loading the re
 - So an old entry must cost less. A leader could read its log's segments in order, once for all its ranges and off the workers, where it now makes a system call for each entry.
 - The two nodes need room. Each microsecond taken off an op gives them about a fifth of a core each.
 
+## With one sync, and spares that are kept
+
+Two changes to the log bear on a restart:
+
+- A start used to delete the log's spare files, and then filled new ones with zeros while it caught up. It now keeps them. That was not measured by itself.
+- An old entry takes one system call, and not two. In `BenchmarkCatchUp` that is 2.0 to 2.3 µs against 2.6 to 4.7, on crowded cores.
+
+These two runs had those, [one sync](last-write.md), value files and 8 million accounts. They lasted 36 s, and the whole series of eight runs waited 37 s for the host. No request failed.
+
+| the write p99 of each second | first run | second run |
+| --- | --- | --- |
+| three nodes, and the drain | 7 to 26 | 9 to 19 |
+| the node is away | 7 to 27 | 9 to 37 |
+| it catches up | **75, 26, 26, 25**, 13 | **20, 27, 24, 20**, 13 |
+| it takes leaders back | 9 to 39 | 9 to 43 |
+| the whole run, with its cold first seconds | 32 | 64 |
+
+Outside the catch-up, all but two seconds with a p99 over 20 ms had a collection on some node. While the node catches up, a leader's workers spend 0.4 of a core on old entries, and three quarters of that is the system call.
+Their longest waits rise from 4 ms to about 10, and a sync from 1 ms to 2. The returned node's workers spend half of their time on lookups, with empty caches.
+So the catch-up still misses the p99, for about four seconds. Reading old entries off the workers is the next thing to try.
+
 ## Runs on a starved host
 
 These had 10 million accounts, one restart, and a sync's usual time was 2 to 280 ms. They judge nothing.

@@ -79,7 +79,9 @@ The six runs of 29 s followed each other on one ledger, and waited 10, 2, 1, 4, 
 | **a copy** | 0.74, 0.45, 0.62, 0.62, 1.07, 0.65 | 5.2, 4.1, 4.4, 4.8, 9.4, 5.5 | 30, 13, 13, 14, 153, 40 |
 | one write and no proof, which is unsafe | 0.74, 0.41, 0.49, 0.51, 0.80, 0.65 | 5.9, 4.1, 4.4, 4.4, 12.6, 5.9 | 39, 10, 13, 11, 69, 28 |
 
-So the copy has nearly all that one sync can give. **These runs show no sure gain in the p99**, which follows [what else is on the disk](sharing-the-disk.md).
+The last row also freed files in smaller cuts, which made no difference. So the copy has nearly all that one sync can give. **These runs show no sure gain in the p99**, which follows [what else is on the disk](sharing-the-disk.md).
+
+Transfers in a closed loop, on three nodes of 4 cores, made 21,897 and 20,738 a second with two syncs, and 23,758 and 21,376 with copies. Those runs lasted 7 s each, and are too few to show a gain.
 
 ## Wrong guesses
 
