@@ -23,11 +23,13 @@ We had suspected readiness, which fetched the whole directory every 2 s. That wa
 | before | 70,000, on four cores | not in 120 s | |
 | the first, fourth and fifth mended | 70,000 | | 54 s; 41 s |
 | the same | 80,000 | not in 100 s | |
-| **all five** | 80,000 | **27 s** | **42 s** |
+| **all five** | 80,000 | **27 s** | **42 s; 33 s** |
+| the same | 8,000 | 2.0 s | 3.1 s |
 
 The second and third were mended together, so their gains are not known apart. I had taken the reboot of all for the harder case, and nearly stopped when that passed.
 
-An idle node with 80,000 replicas takes 4.5% of a core, where it took 27%. Half of that is still counting its replicas for gossip.
+An idle node with 80,000 replicas took 4.5 to 5.1% of a core in one run and 7.2 to 8.7% in another, where it took 27%. With 8,000 it takes 2 to 4%.
+With a feed of everything those are 8.3 to 9.1%, and 4.4 to 5.1%. Half of that is still counting its replicas for gossip.
 Its leaders look at a quiet range every 40 s in place of 8, so merges and collection begin later there.
 
 ## A new store's readiness

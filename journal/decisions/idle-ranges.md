@@ -63,12 +63,13 @@ Three nodes shared three cores of a crowded machine. The ranges were nearly empt
 
 | 80,000 ranges | before | after |
 | --- | --- | --- |
-| `seam pin create` | failed; 5.3 s on 12 cores | 0.05 s, at 70,000 |
+| `seam pin create` | failed; 5.3 s on 12 cores | 0.06 to 0.09 s |
 | a feed of everything: a node's work for it, in cores | 0.67 | 0.045, and 0.008 in the reader |
 | a following backup: the same | 0.39 | 0.012 |
 | that backup's lag | 90 s | 2.7 s |
 
-The work is what the profiles show under the answers. A full backup still reads every range, and took 24 s. [A million ranges](a-million-ranges.md) has the scans, and a node's own idle cost.
+With 8,000 ranges a pin took 0.03 to 0.18 s, a feed about 0.02 of a core, and the backup lagged by 0.9 s.
+The work is what the profiles show under the answers. A feed beside the main job was not measured again. A full backup still reads every range, and took 24 s. [A million ranges](a-million-ranges.md) has the scans, and a node's own idle cost.
 
 ## What the search found
 
