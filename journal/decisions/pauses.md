@@ -68,6 +68,8 @@ This had one sync for a write, value files, 4 million accounts and 30 s, with on
 It stays at 28 to 32 µs, against a target of 24, and the driver's at 10. The profile is as flat as before: rounds take 45%, clients' reads and requests 19%, writes to sockets 9% and the scheduler 7%.
 A steady range's Raft state in one cache line, and reads confirmed for a whole store, were not built. Prefetching is 6% of the profile, and taking the answers that confirm reads 3%.
 
+The compiler's profile was made anew, from nodes of one core. At their peak on a crowded machine an op took 18.9 and 19.3 µs with it, against 22.7 and 20.6 with none. It was not compared with the old one.
+
 ## What to try next
 
 1. Have a worker yield between two rounds when it has not waited. A worker that is behind never blocks, so six of them keep every processor that marking leaves, for 10 ms at a time, and the readers and senders starve.
