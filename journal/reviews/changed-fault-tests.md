@@ -1866,7 +1866,7 @@ So not every judging test was also run with all the guards in.
 | `R32 repeat-after-the-first` | The proof waits for the same part. | It is marked as spare. The script fails with both guards out. |
 | `R22 copy-before-a-logged-verdict` | A leader now keeps its difference until the verdict applies, which hid the guard. | Its test also has a later leader, which knows only the log. |
 | `R17 sealed` | It no longer compiled. | Its entry is mended. |
-| `R22 contradicted-leader-stops`, `R22 doubted-leader-answers-no-write` | They survive, and did at 0ef29376 too. A leader that knows of a difference is already silent, which may hide both. | **Open.** Each needs a test, or a proof that it is spare. |
+| `R22 contradicted-leader-stops`, `R22 doubted-leader-answers-no-write` | They survive, and did at 0ef29376 too. A leader that knows of a difference is already silent, which may hide both. | The first guard was spare, and is deleted with its mutant: an objection implies a known difference, which already stops reads, and with the guard the same leader was only elected again. **The second is open.** Only a blind put can now reach it, and its answer needs no data. |
 
 A first try at the later leader kept the old one down. The wrong replica was then not caught up within 10 s, with the guard or without, and the range committed nothing.
 That looks like the known issue `dispute-behind-reboot`, but was not traced. To see it, give that test's second case only the step `crash A kill`.

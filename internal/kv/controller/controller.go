@@ -52,7 +52,6 @@ type Replicator interface {
 // Elector is that part of the group.
 type Elector interface {
 	StepDownIfStuck()
-	StepDownWithout(store uint64) bool
 }
 
 // Tally is that part of the group.

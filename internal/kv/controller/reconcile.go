@@ -85,9 +85,6 @@ func (ctl *Controller) reconcile() (idle bool) {
 		ctl.elector.StepDownIfStuck()
 		return false
 	}
-	if ctl.objection() != 0 && ctl.elector.StepDownWithout(ctl.objection()) { // or it would serve reads, and log no verdict
-		return false
-	}
 	if !ctl.replicator.HasQuorum() || ctl.failIfRolledBack() {
 		return false
 	}

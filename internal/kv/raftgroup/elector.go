@@ -90,15 +90,6 @@ func (e *Elector) StepDownIfStuck() {
 	}
 }
 
-// StepDownWithout ends the term of a leader that can commit nothing until a store has had a snapshot, and reports whether it did.
-func (e *Elector) StepDownWithout(store uint64) bool {
-	needs := e.replicator.Needs(store)
-	if needs {
-		e.stepDown()
-	}
-	return needs
-}
-
 // GivingWay reports whether another replica may soon lead, or does: this one does not, or has no quorum,
 // or its disk has stalled and those with better ones can do without it.
 func (e *Elector) GivingWay() bool {
