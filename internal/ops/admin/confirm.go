@@ -40,8 +40,13 @@ func (c *Client) Confirm(ctx context.Context, spans ...keys.Span) (*inquiry.Tili
 	})
 }
 
-// ConfirmBy is Confirm for a node, which has a directory and the stores' addresses.
-func (c *Client) ConfirmBy(ctx context.Context, hints *directory.Table, addrOf func(store uint64) string, spans ...keys.Span) (*inquiry.Tiling, error) {
+// ConfirmBy is Confirm for a node, which has a directory and the stores' addresses. The directory learns
+// nothing: an answer may come from another history of the cluster.
+func (c *Client) ConfirmBy(ctx context.Context, known *directory.Table, addrOf func(store uint64) string, spans ...keys.Span) (*inquiry.Tiling, error) {
+	hints := directory.New()
+	for _, span := range spans {
+		hints.LearnAll(known.Span(span, 0))
+	}
 	return c.confirm(ctx, spans, hints, addrOf, func(context.Context, []keys.Span) error { return nil })
 }
 
