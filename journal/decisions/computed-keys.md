@@ -36,6 +36,21 @@ No range, stored lock or part has changed, so R25 to R33 hold as they did, and t
 
 A number takes 19 digits, so that a program can make the bound of a scan from a timestamp with no padding.
 
+## Measurements
+
+Three nodes with TLS had four cores each, on a 32-core machine whose processors waited under half a second for their host. A payment is two adds on 100,000 Zipf accounts under a request ID, and a line with the balance for each side.
+These are three runs of only 1 s, by a driver that is not in the repository. It checked the sum of the accounts and the number of lines.
+
+| the lines' keys | a second, from Go with 1,024 in flight | p50 of one at a time, ms |
+| --- | --- | --- |
+| no lines | 37,400, 42,400, 32,500 | 3.3, 3.0, 3.5 |
+| no lines, but a ceiling and a deadline | 41,000, 41,700, 42,300 | |
+| named by the caller | 24,600, 28,000, 22,500 | |
+| by sequence number | 21,100, 23,600, 18,100 | 4.0, 4.1, 5.0 |
+| by commit time | 27,800, 23,100, 20,000 | 2.3, 2.4, 3.2 |
+
+Numbered lines with 256 in flight made 11,600, 14,700 and 17,300 a second over gRPC, and 4,900, 10,200 and 11,600 over HTTP. The first of those had a p99 of 376 ms, which was not traced.
+
 ## What is left
 
 - A transaction with a computed key may name no span, since the key could fall in its own piece.

@@ -87,6 +87,7 @@ These runs of 2 s were against one node, on three cores in all of a busy machine
 With three nodes and the client on those three cores, the cluster is the limit. There Node had made 14,200 a second with 1,024 in flight, and now made 17,500, 16,600 and 15,400, beside Go's 23,900, 23,200 and 23,300.
 Python's tasks went from 7,400 to 9,700. With each node frozen in turn, Node's longest payments took 1.0, 1.5 and 1.0 s.
 
-**Still to do:** repeat the runs on 32 cores with the smaller batches. Until then, 20,000 a second from Node has been shown only against one node.
+On 32 cores, Node had made 13,900, 16,500 and 18,000 with the large batches, and Python 7,300 to 8,500 with tasks and 5,400 to 6,000 with threads. With the smaller ones Node made 24,400, 23,600 and 26,000, in runs of 3 s
+whose processors waited under half a second for their host. The nodes had changed in between too, so not all of that gain is the batches'. The runs with a frozen node were not repeated.
 
 The tests also passed with Python 3.13, grpcio 1.80 and protobuf 6.33, beside Debian's 3.11, 1.51 and 3.21. To repeat that, give `make test-clients` another interpreter in `PYTHON`.

@@ -18,6 +18,9 @@ I first took the age to be enough. Then I froze the coordinator for 0.4 s: calle
 
 In a run of 96,217 transfers at 3,000 a second, the histogram counted 96,217. The console showed 3,010 a second at a p50 of 6.2 ms, against the driver's 3,002 at 6.4, and 2,640 a second on the house account.
 
+With 4,096 in flight on three nodes of four cores, Go made 68,600, 67,600 and 78,900 transfers a second. With the counting taken out it made 32,300, 71,700 and 81,300. The low run, the machine's first, was not traced.
+The other two pairs put the cost at 3 to 6%, which is less than the runs differ by, so it is not settled. Each transaction over the threshold takes a mutex, which is the first thing to suspect.
+
 ## The log
 
 Logging the first few that pass the threshold would show only those just above it. So a node keeps the four slowest of each two seconds. A transaction notes three times and three keys as it goes, and a line is made only for one that is kept.
