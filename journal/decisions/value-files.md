@@ -14,7 +14,7 @@ With 60 million accounts, compactions wrote 184 to 299 MB/s on three nodes, and 
 | --- | --- |
 | Pebble's blob files | 2.1.7 is still the latest release, and [it panics](value-separation.md#blob-files) if a read fails while it rewrites one. |
 | Count each table's pointers in a property, as Pebble does | Not tried. As far as I know, Pebble shows a property's collector no values. |
-| Store each value's key beside it, and look each up to free a file | Not built. It adds a tenth to the files, and a seek costs ten times what a step does. |
+| Store each value's key beside it, and look each up to free a file | Not built. By estimate it adds a tenth to the files, and a seek costs ten times what a step does. |
 | Move live values through the buffer, under the range's gate | Not built. A buffer takes a key's versions only in order, and every clearing would race with it. |
 | Rewrite a file under the same addresses, with a map | Not built. No pointer would change, but files could never be joined. |
 | **Tally the tables' pointers, and move them by an ingest** | Chosen. Only ingests change the tables, and they come one at a time. So the engine needs nothing from the ranges. |
@@ -63,7 +63,9 @@ The new one is "mvcc: a large import keeps its values apart too".
 | seconds waited for the host | 3.5, 1.4, 1.1 | 3.8, 2.9, 1.0 |
 
 The syncs got quicker, but the nodes came nearer to their eight cores. So gathering now waits for a third of a roomy store to be dead, where it waited for a sixth. It also skips one of its three passes if no flush has come between,
-and level 0 grows to ten sublevels, not six.
+and level 0 grows to ten sublevels, not six. **The whole job was not timed again after those changes, nor at the full size.**
+
+So whether small values should be apart is still open. To find out, compare this build with one whose `apartFrom` is 512, on 60 million accounts. That needs no change of format, and large values keep their gain.
 
 ## The tree's shape
 
