@@ -81,7 +81,7 @@ the figures were as above. Beside 2,000 transfers a second, 10 keys took 16 to 3
 
 A client sent everything to the lowest store ID. If that led no range it passed each transaction on, even from another region, and a transfer from the leaders' region took 83 ms.
 Nodes now mark the stores that lead nothing, or lie outside the leaders' zone, in the list that clients fetch each second. Those come last.
-With regions 2, 30 and 60 ms apart and the lowest ID in the furthest, the median at 1,000 a second was 20 ms, on crowded cores.
+With regions 2, 30 and 60 ms apart and the lowest ID in the furthest, the median at 1,000 a second was 20, 32 and 20 ms, on crowded cores. The goal was 15.
 
 To name the coordinator in a forwarded answer was the plan. But that node must itself keep asking the lower IDs whether they are fit, with real transactions and across regions.
 

@@ -133,6 +133,9 @@ With spreading forced, these storms of real clusters each passed once: `bank-spr
 
 ## Not done
 
+- **Seed 71,000,000,094 fails, at "transactions: do not spread while rounds are slow"**, and was the only one of 175. One add had committed with a timestamp 100 ms ahead, and its Unlock was still on its way.
+  A second was sent then, and got an earlier timestamp. The oracle counts an add as known once its home has decided, though no caller had been answered, so both were still under way, as the guarantees allow.
+  The oracle is unchanged. For a quiet add it should go by what has been acknowledged or read, and a second reader should first agree that this is the promise.
 - While one node coordinates it takes no add locks, so a lost home still stops a fee account at light load. To take them always is one condition in `Service.spreading`, and would put them under every storm.
 - Behind a lost home, the first coordinator's own adds to a key wait too, if one of its transactions needs that key's exact value.
 - A transaction whose busy key is contended goes to the first node, and not to one chosen by the key. One with two such keys would stop both nodes in turn.
