@@ -17,6 +17,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/hedge"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
 // cursorHedge is how long a node has for a call about a cursor, before another is asked too.
@@ -129,6 +130,11 @@ func (c *Client) askCursors(ctx context.Context, kind seampb.CursorRequest_Kind,
 		return nil, invalid("a cursor's name must be UTF-8")
 	} else if err := c.learnCluster(ctx); err != nil {
 		return nil, err
+	}
+	if c.config.Local != nil { // another node may be able to judge the caller, so this one must not keep it waiting
+		if err := certs.GrantIn(ctx).AwaitJudgment(ctx); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
 	}
 	type answer struct {
 		*seampb.CursorResponse
