@@ -91,6 +91,10 @@ func (e *Elector) trustsLeader() bool {
 	return store != 0 && !unanswered && e.env.Peers.Health(store) != peers.Silent && !e.tally.tooSickToLead(store)
 }
 
+func (e *Elector) expectRush(replicas int) {
+	e.rush = time.Duration(max(replicas-unhurriedReplicas, 0)) * rushPerReplica
+}
+
 func (e *Elector) watchLeader() {
 	if e.tally.sickPeer(e.config.storeOf(e.lead)) {
 		e.clock.WakeIn(probeRetry) // if its stall goes on, slower disks come to be better

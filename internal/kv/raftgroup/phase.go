@@ -58,7 +58,7 @@ func (g *Group) Start() { g.host.AfterLog(func() { g.start(g.elector.stagger()) 
 
 // StartAmong is Start for one of so many replicas that a store has loaded.
 func (g *Group) StartAmong(replicas int) {
-	g.elector.rush = time.Duration(max(replicas-unhurriedReplicas, 0)) * rushPerReplica
+	g.elector.expectRush(replicas)
 	g.Start()
 }
 
