@@ -1,6 +1,7 @@
 # Add locks
 
-Once the first coordinator falls behind, every node coordinates, and adds share their keys (R60 to R63). `txn.spread-from=0` turns that off.
+With `txn.spread-from=400`, every node coordinates once the first coordinator falls behind, and adds share their keys (R60 to R63).
+**It is off by default.** It landed turned on, but the rule was that no figure may get worse. The p99 of a decline and the peak on twelve nodes are in doubt, and each figure is from one short run.
 
 ## The problem
 
