@@ -81,16 +81,20 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	for _, l := range slices.Concat(op.If, op.Then) { // so that it is connected, and knows the leaders
 		c.Describe(life, []byte(l.Key))
 	}
+	spreadFrom, clusterVersion := int64(0), version.Oldest
+	if r.spreads { // add locks need both
+		spreadFrom, clusterVersion = 1, version.Newest
+	}
 	const noStore = 1 // so nobody can remind it
 	service := transactions.New(transactions.Config{
 		Client:     (*impl.Client)(c),
 		Now:        c.Now,
 		Home:       func([]byte, bool) (uint64, []byte) { return noStore, []byte(op.Then[0].Key) },
 		Route:      func([]byte) *seampb.Route { return nil },
-		SpreadFrom: func() int64 { return int64(writes % 2) }, // so half of them take add locks
+		SpreadFrom: func() int64 { return spreadFrom },
 		Outranked:  func() bool { return false },
 		Addresses:  func() []*seampb.Address { return nil },
-		Version:    func() version.Version { return version.Oldest },
+		Version:    func() version.Version { return clusterVersion },
 	})
 	go service.Run(life)
 	caller, err := impl.NewInside(impl.Host{Local: alone{service: service, now: c.Now}}, client.Config{})

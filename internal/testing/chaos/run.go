@@ -96,6 +96,8 @@ type run struct {
 	meters         []*meter
 	workload       *workload
 	ledgerViaEtcd  bool
+	// spreads is set if the nodes always take add locks, so that the coordinators that die do too.
+	spreads bool
 	// brief is set if the workload may get to only one round of span deletes.
 	brief bool
 	// lost are the stores whose disks the script has destroyed, and not yet declared gone.
@@ -255,13 +257,15 @@ func (r *run) scheme() string {
 
 func (r *run) launch(script Script) (err error) {
 	r.network = newNetwork()
+	settings := override(script.settings, r.cfg.Settings)
+	r.spreads = script.build == nil && slices.Contains(settings, alwaysSpread) // another build may be an earlier release
 	cfg := local.Config{
 		Binary:   r.cfg.Binary,
 		Dir:      filepath.Join(r.cfg.Dir, "cluster"),
 		Nodes:    script.nodes,
 		Zones:    script.zones,
 		Certs:    r.cfg.Certs,
-		Settings: override(script.settings, r.cfg.Settings),
+		Settings: settings,
 		Prepare: func(n *local.Node, cmd *exec.Cmd) {
 			// In a node built with the race detector, a race is then an unexpected exit.
 			cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1", skewVariable+"="+skewFile(n))

@@ -203,7 +203,7 @@ func (r *run) useKeys(of checker.Op, w *worker) time.Duration {
 	for i, l := range of.Then {
 		ops := []checker.Op{{Kind: checker.Get, Key: l.Key}}
 		if l.Kind == checker.Add {
-			ops = append(ops, checker.Op{Kind: checker.Add, Key: l.Key, Delta: w.Int64N(largestAmount)})
+			ops = append(ops, checker.Op{Kind: checker.Add, Key: l.Key, Delta: w.Int64N(r.largestAmount())})
 		}
 		for _, op := range ops {
 			op.Client, op.Required = i, true

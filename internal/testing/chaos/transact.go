@@ -17,9 +17,6 @@ import (
 const (
 	balancesInLane = 3
 	slotsInLane    = 12
-	largestAmount  = 1 << 40
-	// overdraft is every debit's floor. A balance reaches it often.
-	overdraft = -2 * largestAmount
 
 	goTransactors = 6
 	// firstTransactor numbers these callers, and their streams of choices.
@@ -27,6 +24,17 @@ const (
 	// deathPace is how often a coordinator dies in the middle of a transaction, and likewise a caller.
 	deathPace = 200 * time.Millisecond
 )
+
+// largestAmount is smaller where add locks are forced, since no add above 2^37 takes one.
+func (r *run) largestAmount() int64 {
+	if r.spreads {
+		return 1 << 36
+	}
+	return 1 << 40
+}
+
+// overdraft is every debit's floor. A balance reaches it often.
+func (r *run) overdraft() int64 { return -2 * r.largestAmount() }
 
 // startTransactions starts callers that together send so many requests a second, and those that
 // die. There are callersEach for every client.
@@ -75,7 +83,7 @@ func (w *worker) transact() {
 	case n < 40 && native:
 		w.repeatUnanswered()
 	case n < 44 && native:
-		w.sendNamed(checker.Op{Kind: checker.Add, Key: w.balance(), Delta: w.Int64N(largestAmount) - largestAmount/2, RequestID: w.newID()})
+		w.sendNamed(checker.Op{Kind: checker.Add, Key: w.balance(), Delta: w.Int64N(w.largestAmount()) - w.largestAmount()/2, RequestID: w.newID()})
 	case n < 56:
 		w.learn(w.send(w.exchange()))
 	case n < 64:
@@ -144,8 +152,8 @@ func (w *worker) transfer() checker.Op {
 	keys, op := distinct(2+w.IntN(5)/4, pick), checker.Op{Kind: checker.Txn}
 	credit := checker.Leg{Kind: checker.Add, Key: keys[0]}
 	for _, key := range keys[1:] {
-		amount := 1 + w.Int64N(largestAmount)
-		op.Then = append(op.Then, checker.Leg{Kind: checker.Add, Key: key, Delta: -amount, Floor: new(int64(overdraft))})
+		amount := 1 + w.Int64N(w.largestAmount())
+		op.Then = append(op.Then, checker.Leg{Kind: checker.Add, Key: key, Delta: -amount, Floor: new(w.overdraft())})
 		credit.Delta += amount
 	}
 	if op.Then = append(op.Then, credit); w.IntN(8) == 0 { // which asks for it
@@ -166,7 +174,7 @@ func (w *worker) transfer() checker.Op {
 
 // transferByCompare moves money as etcd's clients do: it reads, and writes if nothing has changed.
 func (w *worker) transferByCompare() {
-	keys, amount := distinct(2, w.balance), 1+w.Int64N(largestAmount)
+	keys, amount := distinct(2, w.balance), 1+w.Int64N(w.largestAmount())
 	gets := []checker.Leg{{Kind: checker.Get, Key: keys[0]}, {Kind: checker.Get, Key: keys[1]}}
 	read := w.send(checker.Op{Kind: checker.Txn, Then: gets})
 	if read.Outcome != checker.OK {
@@ -177,7 +185,7 @@ func (w *worker) transferByCompare() {
 		op.If = append(op.If, checker.Leg{Kind: checker.Get, Key: l.Key, Expect: valueOf(l)})
 		op.Then = append(op.Then, checker.Leg{Kind: checker.Add, Key: l.Key, Delta: amount * int64(2*i-1)})
 	}
-	if payer, _ := strconv.ParseInt(op.If[0].Expect, 10, 64); payer-amount >= overdraft {
+	if payer, _ := strconv.ParseInt(op.If[0].Expect, 10, 64); payer-amount >= w.overdraft() {
 		op.Then = append(op.Then, w.newReceipt())
 		w.send(op)
 	}
