@@ -3,15 +3,16 @@
 #
 #   promises.sh OUT [LANE...]
 #
-# The lanes are storms, replays, disks, scenarios, salvages, callers, loads, fives, backups, feeds and wide. They run side by side, and each takes
-# up to twelve minutes on four cores, but for wide. That takes three, and its 27 nodes need many idle cores.
+# The lanes are storms, replays, disks, scenarios, salvages, callers, loads, fives, backups, feeds, spreads, farewells and wide.
+# They run side by side, and each takes up to twelve minutes on four cores, but for wide.
+# That takes three, and its 27 nodes need many idle cores.
 # Run it from the project's root. The lanes disks and fives need root,
 # and disks needs strace. OUT gets each run's log, and the evidence of those that fail.
 set -eu
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-(($# > 0)) || set -- storms replays disks scenarios salvages callers loads fives backups feeds wide
+(($# > 0)) || set -- storms replays disks scenarios salvages callers loads fives backups feeds spreads farewells wide
 go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
 "$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
 
@@ -72,6 +73,23 @@ backups() {
 
 feeds() {
 	for name in feed feed-copy etcd-watch archive backup-partial; do play "$name" scenario "$name"; done
+}
+
+# No other lane meets add locks, which are off by default.
+spreads() {
+	local always=(--set txn.spread-from=1)
+	for name in bank-spread bank-load-spread; do play "$name" scenario "$name"; done
+	for name in dead-coordinators salvage-two-of-five; do play "$name-spread" scenario "$name" "${always[@]}"; done
+	play every-fault-spread run --nodes 5 --duration 2m "${always[@]}"
+	replay mixed-spread --nodes 5 --duration 90s --faults damage,replace,hail,clone,forgetful,reboot-all,clock-one,flap,long-pause "${always[@]}"
+	replay restored-spread --nodes 4 --duration 60s --backup --faults hail,long-pause,partition,reboot-all,restore "${always[@]}"
+	replay stranded-spread --nodes 3 --duration 60s --faults kill,pause,partition,hail --strand "${always[@]}"
+}
+
+farewells() {
+	play second-failure scenario second-failure
+	replay clean-stops --nodes 5 --duration 90s --faults stop,restore,clone,reboot,forgetful,long-pause,partition
+	play rolling scenario rolling
 }
 
 wide() { play wide scenario wide; }
