@@ -1892,21 +1892,26 @@ That looks like the known issue `dispute-behind-reboot`, but was not traced. To 
 | The mutant `every-log-marks` | It takes out the same call, under its new name. | |
 
 The other tests of marks, `TestFailedMarkAcknowledgesNothing` among them, are as they were, and so meet only frames with marks. `copy_test.go` has their counterparts for copies.
-## Deadlines, ceilings and computed keys (awaiting a second reader)
+
+## Deadlines, ceilings and computed keys
+
+[A second reader](#a-second-reader-on-the-changes-for-version-4) has judged these.
 
 - The `replay` storms' postings now draw a ceiling, a deadline and lines under computed keys, and their audit checks each. Every earlier check still applies to every posting. The draws change what each seed sends.
 - Two tests of the limit on a transaction's keys put 129. They now put 8,193, and the plan's test also requires 129 to be refused if one is a span.
-## Add locks (awaiting a second reader)
 
-No earlier seed or scenario is judged differently. Two checks are looser in the new runs alone.
+## Add locks
+
+[A second reader](#a-second-reader-on-the-changes-for-version-4) has judged these. No earlier seed or scenario is judged differently. Two checks are looser in the new runs alone.
 
 | check | in the new runs | why |
 | --- | --- | --- |
 | The simulator's order of all operations took a key's versions to take effect in the order of their timestamps. | From seed 71,000,000,000 on, two quiet adds may take effect in either order, if nothing has read or written their key in between. | Seed 71,000,000,106 showed them so, with clocks 2 ms apart. [The decision](../decisions/add-locks.md#what-the-simulator-found) says why no lock can prevent it. The checker of real clusters is as strict as before. |
 | The simulator fails if a range cannot bear out an effect. | Not after the salvage in `TestRepeatsUnderAddLocksAfterASalvageAreAnsweredTruly`. | Under an exclusive lock the grant tells of the doubt, and the range is never asked. That test's own judge still requires a reason for each refusal. |
+
 ## Dropping a dead voter early, and five replicas for the first range
 
-**Awaiting a second reader.** No limit, timing, workload or seed changed. The first two rows excuse [the price of the early drop](../decisions/farewells.md#the-price), which is a real loss of availability.
+[A second reader](#a-second-reader-on-the-changes-for-version-4) has judged these. No limit, timing, workload or seed changed. The first two rows excuse [the price of the early drop](../decisions/farewells.md#the-price), which is a real loss of availability.
 
 | test | what changed | why |
 | --- | --- | --- |
@@ -1920,14 +1925,56 @@ No earlier seed or scenario is judged differently. Two checks are looser in the 
 | The simulator's `scanReplicas` | Only in the new band with distance, it asks each replica again after a second. | A follower waits 30 ms for its leader, and then sends the client there. |
 | `TestNodeServesNoDataUntilItHasHeardTheTime` | The keeper's two calls are among those that are open. | They are for nodes alone, and serve no data. A sole keeper would otherwise wait for the node that waits for it. |
 | `TestStatefulSet` | It also runs the `preStop` hook. | It is new. |
-- The scenarios `upgrade` and its calm twin also send a ceiling, a deadline and a computed key between their steps, which must be refused until the upgrade is final. Their faults and limits are as they were.
+
+The scenarios `upgrade` and its calm twin also send a ceiling, a deadline and a computed key between their steps, which must be refused until the upgrade is final. Their faults and limits are as they were.
 
 ## Floors, and many ranges
 
-**Awaiting a second reader.** No fault's limit, timing, workload or seed changed.
+[A second reader](#a-second-reader-on-the-changes-for-version-4) has judged these. No fault's limit, timing, workload or seed changed.
 
 | test | what changed | why |
 | --- | --- | --- |
 | The model in `floors` | It has an old disk, and a leader inherits its votes' floor without an entry. Its second model, of rows sent by cursor, is gone. | The first is what was built, and the second [was not](../decisions/idle-ranges.md#how-the-rows-travel). |
 | `TestStoreOfAnySizeChecksAllItsRangesWithinAnHour`, `TestSmallStoreChecksNoFasterThanItsRate` | `TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns` replaces them. | A large store no longer checks all within an hour, and a small one may read 16 MiB a second in place of 12. |
 | `TestHalfOfAPartitionCountsAsOutnumbered` | It passes sets of voters in place of routes. | The function takes those. |
+
+## A second reader on the changes for version 4
+
+The reader wrote none of them, and read every existing test, transcript, checker and oracle that changed between 305697d3 and b96dfcbc, but for those in `internal/storage`. A verdict is by reading, unless it names a run.
+
+### Weaker
+
+| test | finding |
+| --- | --- |
+| The simulator's `lostOneOfTwo` | **Weaker.** Three seeds failed on the early drop, and the oracle was changed, not the system. A range that used to go on now needs a salvage, which must still keep every write. The manual states that price. But the excuse is also wider than the price: one early drop anywhere in a run excuses every range that has two voters and loses one, however it came to two. Seeds 1 to 400 had 68 early drops, and used the excuse in 6 of 1,619 rehearsals. In one of those the range had no dropped store among its members. It should go by the range's own drop. |
+| `last_copy_of_a_right_half`, second case | **Weaker**, for the same reason. Its guard is tested as before, but under `node.drop-after=1h`. Nothing plays that story with the default. |
+| The simulator's layout of values | **Weaker.** At version 4 every version goes to a value file, where a node keeps those under 64 bytes in its tables. So balances are simulated as a node stores them only in the seeds of the oldest version. With the node's threshold put back by hand in every other cluster, seeds 1 to 400 passed. The seed should choose. |
+| `TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns` | **Weaker, with its promise.** A wrong replica on a node of 1 TB may serve for 21 hours in place of one. The manual says so. |
+| `TestAFollowingBackupKeepsItsChainShort` | **Weaker, with its promise**, and not listed above. A chain may have 50,000 rounds in place of 5,000. The old case is still there. |
+
+### As strict
+
+| test | finding |
+| --- | --- |
+| The replay's postings and their audit; `upgrade` and `upgrade-calm`; `TestStatefulSet`; the model of floors; the fake S3, which now lists in pages | Stricter. Each keeps every condition and gains some. The deleted model of rows by cursor tested nothing that exists. |
+| The oracle's order, with `AddsCommute`; `mayLose` after a salvage | As strict in every earlier run, where both are off. With the first on, a read or another write still comes after the whole run of adds before it, and before the whole run after it. |
+| `TestRepairIsPaced` | It leaves out only the lost store, which is sent nothing. |
+| `shunned`, `setReplicas`, `checkPolicy` | As strict for every range but the first. For that one the first two take its own word for three or five, and the third asks the product's `SuitsFive`. Script `first_range_has_five` is what holds it to a number. |
+| `newSite`, the scripts' `Config` and `zone`, with `replicas.first=3` | As strict for what they test. They no longer run the default, which the storms do. |
+| `corrupt` | It still damages a frame of each log file, and requires the node to find that. `state/*.sst` now matches value files too, so it no longer shows that damage to a table alone is found. |
+| `scanReplicas`, the audit's image, the pins' thresholds, the feeds' rounds | Each exception is for something new: distance, the floor's log, a cursor's span and idle ranges. A pin still binds every range. |
+| `TestNodeServesNoDataUntilItHasHeardTheTime` | The two open calls return no keys. |
+| The limit of 129 keys; the numbers of rules; the layers | They follow the product. A span still has the old limit, and a citation must still name a rule. |
+| The mutants | Fourteen follow renamed code. `R22 contradicted-leader-stops` went with its guard, and its test is unchanged. |
+| All others | Only names, arguments or new cases. |
+
+### Two runs that hardly met add locks
+
+**Awaiting a second reader**, since the reader made this change. Runs without `txn.spread-from=1` send what they did, with the same limits.
+
+| what was wrong | how it showed | now, with `txn.spread-from=1` |
+| --- | --- | --- |
+| Half of the coordinators that die were meant to take add locks. | They claimed cluster version 3, so none did. | All may. |
+| The storms' transfers move up to 2^40, and no add above 2^37 takes an add lock. | With the first mended, 59 and 71 adds of 300 transfers qualified, in two runs of `dead-coordinators`. | Amounts and the floor are a 16th of that, and 618 qualified. |
+
+So the earlier passes of `bank-spread` say little about add locks. The replay's transfers and the benchmark's have small amounts.

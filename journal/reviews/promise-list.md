@@ -68,11 +68,16 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P34 | With a request ID it applies once, from however many processes. Every repeat gets the first answer, even a decline, and says `Replayed`. The ID used for another transaction changes nothing. | `once`; replay. |
 | P35 | A conflict is never an error, and no transaction starves. | only `sufficient` |
 | P36 | A dead caller or coordinator costs a short wait. No lock or batch is left once the faults have ended. The loss of a range that is not the home holds up only its own keys. | `dead-coordinators`, `holds`; the last: *`TestSilentRangeHoldsUpOnlyThoseWhoNeedIt`* |
-| P271 | While every node coordinates, all promises about transactions hold. An add gets a later timestamp than any change of its key that was acknowledged before it was sent. Floors hold in every version. | `bank-spread`, `bank-load-spread`; *`TestSeveralCoordinatorsInStorms`* |
+| P271 | While every node coordinates, which is off by default, all promises about transactions hold. An add gets a later timestamp than any change of its key that was acknowledged before it was sent. Floors hold in every version. | `bank-spread`, `bank-load-spread`; storms and replays with `--set txn.spread-from=1`; *`TestSeveralCoordinatorsInStorms`* |
 | P272 | A get, a write or a decline on a key with add locks gets its turn. Adds to it go on while one holder's home is away. | *`TestWhatNeedsAKeyAloneGetsATurnAmongAddLocks`*, *`TestFeesAreTakenWhileAHoldersHomeIsAway`* |
 | P120 | Several adds to one key run in turn, each with its own floor. An add that requires its key declines the transaction if that is absent. | `replay-statement` |
 | P121 | An entry's fields are its transaction's timestamp, and a counter's value and version after it. An account's entries, in the order of those versions, add up. | `replay-statement` |
 | P170 | A span delete on the condition `NotPutSince` loses no entry that came after that timestamp. | *`TestArchivalSparesAnEntryThatCameAfterItsScan`* |
+| P240 | A condition on the commit time holds exactly if the transaction's timestamp passes it, and no add leaves a total above its `max`. A `balanced` transaction whose adds do not sum to 0 changes nothing. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestCommitTimeDecidesATransaction`*, *`TestMaxAndBalanceKeepTheBooks`* |
+| P241 | A computed key has its own transaction's sequence number or timestamp, overwrites nothing, stays within the caller's certificate, and is the same in every repeat's answer. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestComputedKeysSortAndNeverOverwrite`*, *`TestComputedKeyStaysWithinTheCertificate`* |
+| P242 | No node ignores a `max`, a commit time or a computed key. Until `seam upgrade` they are refused. | `upgrade`; *`TestNewGuardsAwaitTheUpgrade`* |
+| P243 | A capture and the release of an expired hold never get the same money. | The packages' tests |
+| P244 | A transaction of 8,192 keys happens wholly or not at all. A wide add is exact to 128 bits, and no other add takes or returns a total beyond 64. | *`TestPayrollIsOneTransaction`*, *`TestWideAddsHave128Bits`*, *`TestStatementsComeOutInOrder`* |
 
 ## HTTP and gRPC
 
@@ -124,13 +129,17 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | | promise | checked by |
 | --- | --- | --- |
 | P39 | No answer depends on a clock. No caller and no single clock expires a request ID early, or moves a range's time far ahead. One wrong clock, however wrong, is ignored. | `clocks`, `clocks-all`, `clocks-storm`; with transactions' IDs and other faults: replay |
-| P40 | A range keeps serving while a majority of its recorded voters can be reached, however long a fault lasts. One cut link stops nothing. | `progress`; faults `lasting-…`; `disk-needed`, `one-way`, `zone` |
+| P40 | A range keeps serving while a majority of its recorded voters can be reached, however long a fault lasts. One cut link stops nothing. A voter that was dropped early (P291) is no longer one of those. | `progress`; faults `lasting-…`; `disk-needed`, `one-way`, `zone` |
 | P171 | Stores that share no range rest their heartbeats. That delays no message between them, and one that died meanwhile is given up on once it is needed. | *`TestRestingPeerIsUsedAtOnce`*, *`TestPeerThatDiedWhileItRestedIsGivenUpOnWhenAsked`* |
 | P41 | A full, hung or failing disk loses no write. Full disks take reads and deletes, and all is well again once there is room. | `disk-…`, `fsync`. |
 | P42 | Damage to any file of one node gives no wrong answer, and the node comes back by itself. Bytes that change between two nodes are refused. | fault `damage`; `corrupt`, `unmended`; replay. Broken, for two nodes: `two-stores-cannot-open`. |
 | P43 | A replica that differs from a majority of independent ones is found, stops serving and is rebuilt. Any other difference stops the range until there is such a majority, or until `seam range keep` names a replica. | `corrupt`, `disputed` |
 | P186 | A replica that knows of a difference from its peers stays silent through elections, restarts, splits and merges. | *`TestWrongLeaderStaysSilentAfterItsTerm`*, *`TestKnownDifferenceEndsInAVerdictWhateverHappens`*, *`TestDifferenceFollowsItsKeysThroughASplitAndAMerge`* |
 | P44 | A whole cluster recovers from a power cut by itself. Two of three serve after one restarts while the third is dead. Rebooting machines in turn, each once `/readyz` passes, stops no range. | `restart`, `reboot-in-turn`; fault `reboot-all` |
+| P290 | With four nodes or more, a clean stop and a reboot stop no range, whenever another node dies. With three, that holds once the other is down. An image of the stop is an old disk. | `second-failure`, `rolling`; replay, with `stop` beside `restore` and `clone`; *`clean_stop_proves_itself`*, *`TestCleanRebootsBesideADeadNodeStopNoRange`*, *`TestImageOfACleanStopIsAnOldDisk`* |
+| P291 | While a dead node is being replaced, its fellows may lose power. If it returns first, it votes again without a copy. If a fellow is lost first, a salvage keeps every write. | `second-failure`; *`dead_voter_is_dropped_early`*, the simulator's rehearsals |
+| P303 | At version 4 a write waits for one sync on each voter, and P1 and P42 still hold. A torn last write is not taken for damage, and one bad page of an acknowledged write loses nothing. | `fsync`, `corrupt`; replay, with `power-…` and `slow-hail`; *`TestEveryStateOfACopiedWrite`*, *`TestBadEndOfEveryLogWithCopiesLosesNoWrite`* |
+| P304 | A value that is kept apart from its key outlasts power cuts and the freeing of its neighbors. A value file that is lost, swapped or damaged is found. Dead values' space returns. | `space`, `corrupt`, fault `damage`; replay, with `power-…`; *`TestPowerCutsCostNoValueAndLeaveNoFile`*, *`TestValueFileThatIsLostOrSwappedIsFoundAtTheStart`*, *`TestStormsWhileValuesAreGathered`*. A power cut of real processes while values are being freed: nothing yet. |
 | P45 | Under overload a node keeps serving, within 1.25 times `node.memory`. One client can neither fill its memory, nor end it, nor shut the others out. | `overload…`, `hostile`, `costly`, `intruder`. Broken: `flood-of-large-writes`. |
 | P172 | A crowd of large lists waits in turn, and all are answered. A node that turns away an unlimited Go client hands over its leaders. | *`TestEveryListOfACrowdIsAnswered`*, *`TestNodeThatTurnsClientsAwayGivesUpItsLeaders`* |
 | P59 | A node's Raft logs stay within `log.max-bytes`, and its staged snapshots within `snapshot.max-staged-bytes`, but for one large snapshot alone. | `TestLogsStayWithinTheirSettingUnderFastWrites` and `TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile`, for the logs. |
@@ -158,6 +167,10 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P113 | A backup that lacks its earlier files or its history is full, and never has a gap. Pruning keeps every time that it was asked to. | *`TestBackupIsFullOnceItsFilesOrItsHistoryAreGone`*, *`TestPruningKeepsEveryLaterTime`* |
 | P188 | No backup succeeds if it rests on a file that S3 has archived or denies. An archived backup on which nothing rests blocks no new one, and no prune. | *`TestBackupRestsOnNoArchivedFile`*, *`TestBackupRestsOnNoFileThatThePlaceDenies`*, *`TestArchivedBackupThatNothingRestsOnHoldsUpNothing`*; the real S3: nothing yet |
 | P114 | An import of an export gives every key its bytes. A bad row is named by its line. Neither an import nor the restore of a prefix replaces a value unasked. | *`TestExportAndImportKeepEveryByte`*, *`TestABadRowIsNamedByItsLine`* |
+| P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | `backup-partial`; *`TestBackupGoesOnBesideALostRange`* |
+| P220 | An archival deletes only versions that it has read back from its place, whenever it is killed and whatever is written meanwhile. A feed marks just those deletions. | `archive`; *`TestLateWritesStayAndFeedsMarkTheRest`*, *`TestRunThatStopsAfterAnyFileLosesNothing`*, *`TestNothingIsDeletedUnlessItIsReadBack`* |
+| P301 | A following backup of an idle cluster writes almost nothing, and its place still has every write. A copy of the cluster that writes there is seen as a fork. | *`TestIdleClusterWritesAlmostNoBackups`*, *`TestBackupSkipsIdleRangesAndHasEveryWrite`*, *`TestCopyOfAnIdleOwnerIsSeen`*, *`TestArchivedManifestIsJudgedByItsName`* |
+| P302 | Seam asks no metadata service for credentials unless it is told to use a role. | *`TestRoleIsUsedOnlyWhenAskedAndKeptUntilItExpires`*, against a mock |
 
 ## Feeds
 
@@ -169,6 +182,9 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P143 | A reader that is too far behind gets an error, and never a gap. Slow readers cannot exhaust a node. | *`TestASlowFeedShowsInStatusAndThenFailsWithoutAGap`*, *`TestFeedsThatNobodyReadsAreRefusedBeforeTheyFillTheNode`*, *`TestStalledFeedsLeaveMemoryToSpare`* |
 | P144 | `seam status` and the metrics show an open feed that has fallen behind. | *`TestASlowFeedShowsInStatusAndThenFailsWithoutAGap`*, *`TestTheSlowestFeedShowsUntilItsReportsStop`* |
 | P189 | A position resumes on any node of its cluster, through the Go client, gRPC or the command. Another cluster refuses it, even one that was restored from the first. | *`TestAFeedResumesOnlyInTheClusterOfItsPosition`*, *`TestWatchResumesOnAnyNodeOfItsClusterAndOnNoOther`* |
+| P221 | A cursor keeps its span's history, and no other, until it is advanced, dropped or expired. Only its creator and an admin can change it. | `archive`; *`TestStormsWithCursors`*, *`TestMergeKeepsToTheGCLimit`*, *`TestCursorKeepsOnlyItsPrefixForItsReader`* |
+| P275 | A feed, a backup, a pin or a wide scan logs nothing in idle ranges, and misses no later write to one, through elections, merges, restarts and an old disk. | `feed`, `feed-copy`, `backup`; *`TestFeedSkipsIdleRangesAndMissesNoWriteToThem`*, *`TestFloorsInStorms`*, *`TestRangeLogsTheFloorBeforeItTrustsAnOldDisk`* |
+| P300 | A feed over HTTP has the promises of the others, and takes their positions. One that cannot go on breaks its connection. | *`TestFeedAndCursorsOverHTTP`*; under faults: nothing yet |
 
 ## Operating a cluster
 
@@ -204,20 +220,10 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P195 | A range that wants five replicas, and must stay at three, spreads those over the zones. | *`TestAnyRangeComesToItsPolicy`* |
 | P196 | A range's load counts bytes and scanned keys. Emptied ranges merge though scans cross them. | *`TestLoadIsCountedByCost`*, *`TestRangesMergeThoughScansPassThroughThem`* |
 | P197 | The programs in `examples/` never pay twice, even after `request.keep`. | *`TestNoExamplePaysAgainOnceItsIDIsForgotten`* |
-| P220 | An archival deletes only versions that it has read back from its place, whenever it is killed and whatever is written meanwhile. A feed marks just those deletions. | `archive`; *`TestLateWritesStayAndFeedsMarkTheRest`*, *`TestRunThatStopsAfterAnyFileLosesNothing`*, *`TestNothingIsDeletedUnlessItIsReadBack`* |
-| P240 | A condition on the commit time holds exactly if the transaction's timestamp passes it, and no add leaves a total above its `max`. A `balanced` transaction whose adds do not sum to 0 changes nothing. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestCommitTimeDecidesATransaction`*, *`TestMaxAndBalanceKeepTheBooks`* |
-| P241 | A computed key has its own transaction's sequence number or timestamp, overwrites nothing, stays within the caller's certificate, and is the same in every repeat's answer. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestComputedKeysSortAndNeverOverwrite`*, *`TestComputedKeyStaysWithinTheCertificate`* |
-| P242 | No node ignores a `max`, a commit time or a computed key. Until `seam upgrade` they are refused. | `upgrade`; *`TestNewGuardsAwaitTheUpgrade`* |
-| P243 | A capture and the release of an expired hold never get the same money. | The packages' tests |
-| P244 | A transaction of 8,192 keys happens wholly or not at all. A wide add is exact to 128 bits, and no other add takes or returns a total beyond 64. | *`TestPayrollIsOneTransaction`*, *`TestWideAddsHave128Bits`*, *`TestStatementsComeOutInOrder`* |
-| P221 | A cursor keeps its span's history, and no other, until it is advanced, dropped or expired. Only its creator and an admin can change it. | `archive`; *`TestStormsWithCursors`*, *`TestMergeKeepsToTheGCLimit`*, *`TestCursorKeepsOnlyItsPrefixForItsReader`* |
-| P290 | With four nodes or more, a clean stop and a reboot stop no range, whenever another node dies. With three, that holds once the other is down. An image of the stop is an old disk. | `second-failure`; *`clean_stop_proves_itself`*, *`TestCleanRebootsBesideADeadNodeStopNoRange`*, *`TestImageOfACleanStopIsAnOldDisk`* |
-| P291 | While a dead node is being replaced, its fellows may lose power. If it returns first, it votes again without a copy. If a fellow is lost first, a salvage keeps every write. | `second-failure`; *`dead_voter_is_dropped_early`*, the simulator's rehearsals |
 | P292 | `seam node may-stop` succeeds only if each of the node's ranges goes on without it. | *`TestNodeMayStopOnlyOnceADeadFellowIsReplaced`*, *`TestStatefulSet`* |
 | P293 | After the loss of any two of five or more machines, settings change, a bystander can be drained, and a new node gets ready. | *`TestLostRangeHoldsUpNoBystander`* |
 | P294 | A distant zone leads the spans whose policy names it. A zone that is away is not copied for twelve times `node.dead-after`. | *`TestDistantRegionLeadsOnlyIfAskedAndWell`*, *`TestRegionThatIsAwayIsNotCopied`* |
-| P275 | A feed, a backup, a pin or a wide scan logs nothing in idle ranges, and misses no later write to one, through elections, merges, restarts and an old disk. | `feed`, `feed-copy`, `backup`; *`TestFeedSkipsIdleRangesAndMissesNoWriteToThem`*, *`TestFloorsInStorms`*, *`TestRangeLogsTheFloorBeforeItTrustsAnOldDisk`* |
 | P276 | `range.max-bytes` holds among any number of ranges if it is set. Consistency checks read under 20 MB a second on a node. | *`TestRangesGrowWithTheirNumberUnlessTheLimitIsSet`*, *`TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns`*. No run has had such a node. |
-| P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | `backup-partial`; *`TestBackupGoesOnBesideALostRange`* |
 | P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | *`TestKeysExpireAndNeverEarly`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
+| P305 | `seam certs list` shows each certificate once, with its true state. A node warns before a caller's certificate expires. | *`TestListShowsEachCertificateOnceEvenIfItsFolderIsGone`*, *`TestCallerCountsUntilItRenewsOrStaysAwayOrIsRevoked`* |
