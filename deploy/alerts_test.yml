@@ -89,7 +89,7 @@ tests:
           - exp_labels: {job: seam, severity: warning}
             exp_annotations:
               summary: A feed of changes is 1m 0s behind.
-              action: Run "seam status" to see whose it is. It fails once its history is gone, so raise history.keep if its reader needs time.
+              action: Run "seam status" to see whose it is. It fails once its history is gone, so give its reader a cursor if that needs time.
 
   - name: a following backup may be late for a moment
     interval: 1m
