@@ -52,7 +52,16 @@ func (ctl *Controller) raiseThresholds() bool {
 // mergeLosesHistory reports whether the range of the two that has collected less would pass its GC limit, by taking the other's threshold (R38).
 func (ctl *Controller) mergeLosesHistory(right *seampb.Descriptor) bool {
 	own, theirs := ctl.data().GCThreshold, ctl.replica.ThresholdOf(right.GetId())
-	return own < theirs && theirs > ctl.env.GCLimit(ctl.desc().Span()) || theirs < own && own > ctl.env.GCLimit(right.Span())
+	span, higher := right.Span(), max(own, theirs)
+	if own < theirs {
+		span = ctl.desc().Span()
+	}
+	limit := ctl.env.GCLimit(span)
+	// A restore sets thresholds to the present, which the horizon reaches only history.keep later. Every cursor begins after them.
+	if ctl.state().Phase() != seampb.Restoration_NONE && higher > ctl.env.Peers.Ago(ctl.env.Settings().HistoryKeep) {
+		limit = ctl.env.System.Copy.Load().SpanLimit(span)
+	}
+	return own != theirs && higher > limit
 }
 
 // A request ID is forgotten once it is request.keep old. Its timestamp cannot say
