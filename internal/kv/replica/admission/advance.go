@@ -100,9 +100,11 @@ func (q *Queue) willClose(to int64) bool {
 
 // LogFloor has the range close its store's floor, ahead of a change. After that its keys may be in another range, or
 // its leader elected by other voters or disks, which have promised nothing (R70). It reports whether the log had room.
+//
+// Unlike a read, it cannot try again. So it counts on no entry that is under way, whose writes may all close nothing.
 func (q *Queue) LogFloor() (ok bool) {
 	floor := q.env.Floor.Get()
-	if ok = floor == 0 || q.willClose(floor); !ok {
+	if ok = floor <= q.machine.Data.Closed; !ok {
 		_, ok = q.proposeWrites(&wire.Writes{Proposed: floor})
 	}
 	return ok
