@@ -13,7 +13,9 @@ import (
 
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/base/version"
+	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/ops/admin"
@@ -142,7 +144,8 @@ type claimant struct {
 	claim *farewell.Claim
 	// until is when it gives up. A new incarnation would stop the ranges that have a dead voter, and the others
 	// do without the store meanwhile. So it waits for as long as they would wait for the store.
-	until time.Time
+	until      time.Time
+	handedOver bool
 }
 
 func newClaimant(n *Node) *claimant {
@@ -156,7 +159,7 @@ func newClaimant(n *Node) *claimant {
 	} else if f.Addr != n.addr {
 		patience = min(patience, movedPatience)
 	}
-	return &claimant{n, farewell.NewClaim(f, rand.Uint64()), time.Now().Add(patience)}
+	return &claimant{n: n, claim: farewell.NewClaim(f, rand.Uint64()), until: time.Now().Add(patience)}
 }
 
 // ask makes one round of requests, and reports whether the store may open.
@@ -175,7 +178,42 @@ func (c *claimant) ask() bool {
 			c.claim.Hear(asked[i], answer)
 		}
 	}
+	if c.claim.Proof() != nil {
+		c.keepProof()
+	}
 	return c.claim.Settled() || time.Now().After(c.until)
+}
+
+// keepProof opens the sync counter ahead of the store, only to hand the proof over. The tokens are spent, and the start may yet fail or be killed.
+func (c *claimant) keepProof() {
+	ctx, cancel := context.WithCancel(c.n.ctx)
+	in := &instance{n: c.n, ctx: ctx}
+	if counter, _ := in.openSyncCounter(c.claim.Farewell.Store); counter != nil { // the store will meet any error again
+		_ = in.syncCounter.Close()
+	}
+	cancel()
+	in.wg.Wait()
+}
+
+// handOver moves the proof, if there is one, to a store's sync counter. Another process may use that next, so the claim keeps none.
+func (c *claimant) handOver(id uint64, counter store.SyncCounter) {
+	proof := c.proof()
+	if proof == nil || proof.Store != id {
+		return
+	}
+	if _, syncs := counter.Load(); syncs <= proof.Syncs { // unless a later run has counted further
+		counter.Store(proof.Incarnation, proof.Syncs)
+	}
+	c.handedOver = true
+	_ = farewell.Erase(c.n.cfg.FS, c.n.cfg.Dir) // one that stays is void
+}
+
+// proof is for a store that has no sync counter.
+func (c *claimant) proof() *wire.Reach {
+	if c.handedOver {
+		return nil
+	}
+	return c.claim.Proof()
 }
 
 // await returns once the store may open, or the node is closing.

@@ -133,3 +133,19 @@ func TestKeeperAnswersBeforeItHasHeardTheTime(t *testing.T) {
 	_, err := connect(t, c.Endpoints(), c.TLS(certs.Client)).Put(t.Context(), []byte("k"), nil)
 	must(t, err)
 }
+
+// The first start takes the tokens, which are granted once, and then meets a mistake in its flags.
+func TestStartThatFailsKeepsTheProofOfTheStop(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	s.awaitAcquainted(all)
+	s.powerOff(all[0])
+	all[1].shutDown()
+	if all[1].cluster = "another"; all[1].tryStart() == nil {
+		t.Fatal("the node has started in another cluster")
+	}
+	all[1].cluster = ""
+	s.start(all[1])
+	s.expect("old", all[1:]...)
+}

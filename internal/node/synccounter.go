@@ -66,7 +66,8 @@ func (in *instance) openSyncCounter(id uint64) (store.SyncCounter, error) {
 		}
 		return nil, retireSyncCounter(dir, id)
 	}
-	if incarnation, syncs := in.syncCounter.Load(); incarnation == 0 && syncs == 0 && expected && n.claimant.claim.Proof() == nil && n.instance.Load() == nil && n.rebuilds.Load() == 0 {
+	n.claimant.handOver(id, in.syncCounter)
+	if incarnation, syncs := in.syncCounter.Load(); incarnation == 0 && syncs == 0 && expected && n.instance.Load() == nil && n.rebuilds.Load() == 0 {
 		n.cfg.Logger.Warn("the sync counter is gone though the machine has not rebooted, so replicas will wait for all their peers: in a container, mount --sync-counter-dir from the host's memory", "dir", dir)
 	}
 	return in.syncCounter, nil

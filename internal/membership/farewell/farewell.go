@@ -14,7 +14,7 @@
 // To start, before the store opens:
 //
 //  1. Load the farewell, and ask its keepers to Take their tokens, until the Claim is settled or has waited long enough.
-//  2. Erase it, and open the store with the claim's Proof.
+//  2. Move the claim's Proof to the sync counter, or with none open the store with it. Erase the farewell.
 //
 // A keeper needs no consensus. One that may have forgotten a grant is in a new incarnation, and then refuses.
 //
