@@ -608,3 +608,5 @@ Some of these were limits that the manual or the journal had admitted.
 | [Slow add locks starved gets, writes and declines](slow-add-locks-starve-claims.md) | |
 | [Adds behind a lost home's lock stopped the transactions on other keys](deferred-adds-fill-the-memory.md) | |
 | [Two lines of one account had the same commit time](lines-with-one-commit-time.md) | |
+| [A change counted on an entry that closed nothing, and a write fell beneath a floor](floor-left-to-an-entry-that-closed-nothing.md) | |
+| [A start that failed spent the farewell](failed-start-spent-the-farewell.md) | |
