@@ -289,7 +289,8 @@ func (b *Batch) Clear(span keys.Span) error {
 	if err != nil && !unread {
 		return err
 	}
-	if b.e.noteDeleted(values, true); len(stored) > maxPointClear || unread {
+	inPart := len(stored) > maxPointClear || unread
+	if b.e.noteCleared(values, inPart); inPart {
 		b.changes.Add(buffer.DeleteRange, 0, lower, upper)
 	} else {
 		b.changes.Add(buffer.Cleared, 0, lower, upper) // even if there is nothing, as lookups may still find what was discarded

@@ -69,6 +69,8 @@ type gathering struct {
 	tallied atomic.Uint32
 	// removed is how many have died since then that were not merely replaced.
 	removed atomic.Int64
+	// unsure counts the clearings since then whose values were not all counted.
+	unsure atomic.Int64
 	// files is about how many files it was to leave.
 	files atomic.Int64
 	// stored is what the steps have of these. The receipts' lock guards it.
@@ -90,6 +92,13 @@ func (e *Engine) noteDeleted(versionBytes int64, removed bool) {
 	}
 }
 
+// noteCleared takes what survey found. If that read only a part, the rest may have any amount of values.
+func (e *Engine) noteCleared(versionBytes int64, inPart bool) {
+	if e.noteDeleted(versionBytes, true); inPart {
+		e.gathering.unsure.Add(1)
+	}
+}
+
 // noteUnused is for the files of an ingest that has failed, with that error. It may yet have listed them, so a tally must judge.
 func (e *Engine) noteUnused(files []valuefile.Info, err error) error {
 	for i := 0; i < len(files) && err != nil; i++ {
@@ -103,9 +112,9 @@ func (g *gathering) store(b *pebble.Batch, valueBytes int64) {
 	if valueBytes == 0 && g.stored == nil { // an earlier release may yet open the folder
 		return
 	}
-	var room [4*binary.MaxVarintLen64 + 1]byte
+	var room [5*binary.MaxVarintLen64 + 1]byte
 	note := append(room[:0], byte(g.tallied.Load()))
-	for _, count := range []*atomic.Int64{&g.dead, &g.spared, &g.files, &g.removed} {
+	for _, count := range []*atomic.Int64{&g.dead, &g.spared, &g.files, &g.removed, &g.unsure} {
 		note = binary.AppendUvarint(note, uint64(count.Load()))
 	}
 	if !bytes.Equal(note, g.stored) {
@@ -121,6 +130,7 @@ func (g *gathering) recall(note []byte) {
 	g.spared.Store(d.number())
 	g.files.Store(d.number())
 	g.removed.Store(d.number())
+	g.unsure.Store(d.number())
 	g.stored = bytes.Clone(note)
 }
 
@@ -134,8 +144,12 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	u, quiet := usualUrge, written-g.written <= e.opts.MemTableBytes/8
+	pressed := e.space.lacks(pressedBelow)
+	if g.unsure.Load() > 0 && (quiet || pressed) { // so a tally comes in the end, and the later the more it costs
+		e.noteDeleted(e.opts.MemTableBytes/8, true)
+	}
 	switch removed := g.removed.Load(); {
-	case e.space.lacks(pressedBelow):
+	case pressed:
 		u = pressedUrge
 	case quiet && removed >= all/urges[deletedUrge].tallyAt:
 		u = deletedUrge
@@ -190,6 +204,7 @@ func (e *Engine) choose(ctx context.Context, u urge) error {
 	g := &e.gathering
 	counted := g.dead.Load()
 	g.removed.Store(0)
+	g.unsure.Store(0)
 	if err := e.flush(); err != nil { // for the deletions
 		return err
 	}
@@ -229,11 +244,9 @@ func (g *gathering) chosenDead() (dead int64) {
 func (e *Engine) emptyChosen(ctx context.Context) error {
 	g := &e.gathering
 	for len(g.chosen) > 0 && (g.chosen[0].live == 0 || e.mayCopy()) {
-		if g.round == 0 {
-			if g.round = e.roomFor(g.chosen); g.round == 0 {
-				e.space.ballast.needed.Store(true)
-				return nil
-			}
+		if g.round = e.roomFor(g.chosen, g.round); g.round == 0 {
+			e.space.ballast.needed.Store(true)
+			return nil
 		}
 		if err := e.emptyPiece(ctx); err != nil {
 			if g.round = 0; pebble.IsCorruptionError(err) {
@@ -253,11 +266,14 @@ func (e *Engine) mayCopy() bool {
 }
 
 // roomFor returns how many of some files to empty together. All their copies may be made before any of them is removed.
-func (e *Engine) roomFor(files []*usage) (n int) {
+// Others take room too, so a round that has begun goes on only while there is enough for its next piece and as much again.
+func (e *Engine) roomFor(files []*usage, begun int) (n int) {
 	e.space.reclaiming.Add(1)
 	defer e.space.reclaiming.Add(-1)
 	room := e.space.room()
-	if files[0].live > max(room, 0) {
+	if begun > 0 && room >= 2*e.opts.valueFileBytes() {
+		return begun
+	} else if files[0].live > max(room, 0) {
 		return 0
 	}
 	for room /= piecesPerRoom; n < len(files) && (files[n].live == 0) == (files[0].live == 0); n++ {

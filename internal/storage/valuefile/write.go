@@ -21,6 +21,8 @@ type Writer struct {
 	written            []Info
 	file               vfs.File
 	compressed, record []byte // scratch
+	// sealed is what file writes to. Closing that syncs it, and lets go of it even if the disk is full, as file would not.
+	sealed vfs.File
 }
 
 // NewWriter returns one that must be finished or discarded.
@@ -68,7 +70,7 @@ func (w *Writer) nextFile() error {
 	info.Salt = salt
 	w.written = append(w.written, info)
 	if err == nil { // writing back as it goes keeps the final sync from holding up the Raft log's
-		w.file = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: enginefs.WriteBytes})
+		w.sealed, w.file = f, vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: enginefs.WriteBytes})
 	}
 	return err
 }
@@ -76,7 +78,7 @@ func (w *Writer) nextFile() error {
 // Finish syncs the files, but not their folder.
 func (w *Writer) Finish() (written []Info, err error) {
 	if w.file != nil {
-		err, w.file = w.file.Close(), nil
+		err, w.file = w.sealed.Close(), nil
 	}
 	return w.written, err
 }
