@@ -17,6 +17,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/storage/mvcc"
+	"github.com/seamkv/seam/internal/storage/valuefile"
 )
 
 // ErrFull means that a snapshot does not fit in the budget now.
@@ -125,7 +126,8 @@ func (a *Area) Files() ([]string, error) {
 	files = slices.DeleteFunc(files, func(file string) bool {
 		name, _, _ := strings.Cut(file, ".")
 		_, owned := a.owned[name]
-		return owned
+		_, values := valuefile.ParseName(file) // which the engine names, so it may be any snapshot's
+		return owned || values && len(a.owned) > 0
 	})
 	slices.Sort(files)
 	return files, err

@@ -255,3 +255,20 @@ func TestFileThatCannotBeRemovedFailsTheEngine(t *testing.T) {
 	s.Discard()
 	expect(t, e.Close(), errorfs.ErrInjected)
 }
+
+func TestValueFilesOfASnapshotHaveAnOwnerUntilItEnds(t *testing.T) {
+	fs := vfs.NewMem()
+	a := openArea(t, fs, 1<<20)
+	s, err := receive(a, export(t, 100))
+	check(t, err)
+	names, _ := fs.List("staging")
+	if files, err := a.Files(); len(files) > 0 || err != nil || !strings.Contains(fmt.Sprint(names), "VALUES-") {
+		t.Errorf("of %v, %v have no owner (%v)", names, files, err)
+	}
+	s.Discard()
+	left, err := fs.Create("staging/VALUES-000009-1.sst", vfs.WriteCategoryUnspecified)
+	check(t, errors.Join(err, left.Close()))
+	if files, err := a.Files(); len(files) != 1 || err != nil {
+		t.Errorf("%v have no owner (%v)", files, err)
+	}
+}
