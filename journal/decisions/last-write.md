@@ -44,6 +44,7 @@ Each sector of a shelf has a label with the frame's sequence, and a checksum tha
 | a whole copy, or one that lacks a page | rebuilds the frame | Keeping a frame that was not acknowledged is harmless. |
 | a later sequence on any shelf, or in the mark | refuses the store | The sync had ended. |
 | a sound sector of an earlier frame, inside the copy | ends the log there | The sync never ended, unless the disk lost the copy and also spoilt the frame. |
+| anything else, and the sync counter is at the last sound frame | ends the log there | [The sync failed](../bugs/failed-write-with-a-copy-cost-the-store.md), or never began. |
 | anything else | refuses the store | Zeros and bad checksums prove no tear. |
 
 A frame is still marked if it is its segment's first, is too large for a shelf, makes its file grow, or is in a log that may vote alone. So is every frame while the log takes more than `log.copy-rate`.

@@ -64,7 +64,9 @@ type Config struct {
 	Recoverer admission.Recoverer
 	// SyncCounter may be nil, or return nil. Every restart then begins a new incarnation.
 	SyncCounter func(store uint64) (SyncCounter, error)
-	Logger      *slog.Logger
+	// Counted, if set, returns how many syncs that has for a store, or 0, before it is opened.
+	Counted func(store uint64) (syncs uint64)
+	Logger  *slog.Logger
 	// Affiliation is what the store's surroundings say that it belongs to.
 	Affiliation Affiliation
 	// Doubtful, if set, reports whether the cluster may have stores that Cluster does not list.

@@ -103,3 +103,40 @@ func TestLastPageThatAPowerCutGarbledCondemnsNoStore(t *testing.T) {
 		t.Error("the store is to be replaced, or has lost the write")
 	}
 }
+
+// A write that fails may leave nothing of a frame or its copy. Only the sync counter shows that nobody relied on it.
+func TestFailedWriteThatSpoilsAFrameAndItsCopyCostsNoStore(t *testing.T) {
+	c := bootstrapStepped(t)
+	for _, s := range c.stores {
+		s.env.Versions = storeenv.Versions{Newest: version.Four, Cluster: func() version.Version { return version.Four }}
+	}
+	c.replicate()
+	c.run(2 * time.Second)
+	c.ask(put("a", "the first of a segment is marked"))
+	_, disks := c.cutPowerAfterAWrite()
+	for i, disk := range disks {
+		synced := c.stores[i].env.Log.Sequence()
+		names, _ := disk.List("store/log")
+		for _, name := range names {
+			if content, _ := disk.(*vfs.MemFS).UnsafeGetFileDataBuffer("store/log/" + name); bytes.Contains(content, []byte(lastWrite)) {
+				clear(content[4<<10+(synced+1)%2*(8<<10):][:8<<10]) // the next frame's shelf
+			}
+		}
+		for _, count := range []uint64{0, synced - 1, synced + 1, synced} {
+			cfg := c.gossip.config(9, network(nil))
+			cfg.FS, cfg.Runtime, cfg.Counted = disk, &steppedStore{c: &stepped{}}, func(uint64) uint64 { return count }
+			proof := Prove(disk, "store", cfg.Counted)
+			s, err := Open(cfg)
+			if err == nil {
+				err = s.Close()
+			}
+			want := ErrCorrupt
+			if count == synced {
+				want = nil
+			}
+			if !errors.Is(err, want) || !errors.Is(proof, want) {
+				t.Errorf("store %d, with %d syncs counted of %d, gave %v, and its proof %v", i, count, synced, err, proof)
+			}
+		}
+	}
+}

@@ -70,7 +70,7 @@ func Prove(disk vfs.FS, dir string, counted func(store uint64) (syncs uint64)) e
 
 func prove(d disks, dir string, counted func(uint64) uint64) error {
 	disk := d.guarded
-	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, LogFolder), disk.PathJoin(dir, markFile), d.logParity)
+	sequence, stamp, err := raftlog.Prove(disk, disk.PathJoin(dir, LogFolder), disk.PathJoin(dir, markFile), d.logParity, counted)
 	if err != nil {
 		return classify(err)
 	}

@@ -130,7 +130,7 @@ const refused = -1
 // entries opens the image twice, and returns how many it has, which are all right. damaged is set if it blamed the disk.
 func (im image) entries(t testing.TB) (count int, damaged bool) {
 	disk := im.disk(t)
-	_, _, proof := Prove(disk, "log", "mark", logparity.NewFolder(disk, "parity"))
+	_, _, proof := Prove(disk, "log", "mark", logparity.NewFolder(disk, "parity"), nil)
 	for try := range 2 {
 		n := refused
 		c, err := openCopying(t, disk)

@@ -65,6 +65,8 @@ type Options struct {
 	Alone func() bool
 	// MarkPath, if it is set, is the file in which each frame is marked as durable (mark.go).
 	MarkPath string
+	// Counted, if it is set, returns the last sequence that Synced was given for a store since the machine started, or 0.
+	Counted func(store uint64) uint64
 	// MayCopy, if it is set, reports whether new files may have format 7, in which a frame takes one sync (copy.go).
 	// Once it has said so, it is not asked again.
 	MayCopy func() bool

@@ -59,8 +59,8 @@ func (l *Log) recover() error {
 
 // Prove returns ErrCorrupt unless the log in dir is whole, and otherwise what Sequence and
 // RecoveredStamp would. It writes nothing.
-func Prove(fs vfs.FS, dir, markPath string, parity *logparity.Folder) (sequence uint64, stamp Stamp, err error) {
-	l := newLog(fs, dir, Options{MarkPath: markPath, Parity: parity})
+func Prove(fs vfs.FS, dir, markPath string, parity *logparity.Folder, counted func(store uint64) uint64) (sequence uint64, stamp Stamp, err error) {
+	l := newLog(fs, dir, Options{MarkPath: markPath, Parity: parity, Counted: counted})
 	l.proving = true
 	numbers, err := l.listSegments()
 	if err == nil {
@@ -106,9 +106,12 @@ func (l *Log) readSegments(numbers []uint64) (*recovery, error) {
 	return rec, rec.replay.install(l)
 }
 
-// nextIsTorn reports whether the copy of the frame after the last was never synced.
+// nextIsTorn reports whether the copy of the frame after the last was never synced. A write that fails may spoil
+// every sector that it touches, but leaves the machine running, and so the count of the syncs that ended.
 func (rec *recovery) nextIsTorn() bool {
-	return len(rec.shelves) > 0 && rec.shelves[(rec.sequence+1)%2].torn(rec.sequence+1)
+	counted := rec.log.opts.Counted
+	return len(rec.shelves) > 0 && rec.shelves[(rec.sequence+1)%2].torn(rec.sequence+1) ||
+		counted != nil && counted(rec.replay.stamp.Store) == rec.sequence
 }
 
 // create makes the first segment, with an empty frame. The file gets its name
