@@ -152,7 +152,7 @@ func filesByKind(dir string) (map[string][]string, error) {
 		case strings.HasPrefix(entry.Name(), "store.aside"):
 			return filepath.SkipDir
 		case !entry.IsDir():
-			kind := filepath.Join(filepath.Dir(path), strings.Trim(strings.TrimSuffix(entry.Name(), filepath.Ext(path)), "0123456789abcdef")+filepath.Ext(path))
+			kind := disk.KindOf(path)
 			kinds[kind] = append(kinds[kind], path)
 		}
 		return nil

@@ -38,7 +38,7 @@ func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
 	kinds := map[string][]string{}
 	d.eachFile(dir, func(name string) {
 		if len(d.find(name).data) > 0 || harm == Lose {
-			kinds[kindOf(name)] = append(kinds[kindOf(name)], name)
+			kinds[KindOf(name)] = append(kinds[KindOf(name)], name)
 		}
 	})
 	if len(kinds) == 0 {
@@ -51,7 +51,7 @@ func (d *Disk) Damage(dir string, harm Harm, rnd *rand.Rand) string {
 	})
 	strike := func(name string, at int) {
 		if harm == Stale || harm == Misplaced {
-			d.misplace(name, at, kinds[kindOf(name)], harm == Stale, rnd)
+			d.misplace(name, at, kinds[KindOf(name)], harm == Stale, rnd)
 		} else {
 			d.find(name).harm(harm, at)
 		}
@@ -85,14 +85,19 @@ func OffParity(name string, size, at int) int {
 	return at
 }
 
-func kindOf(name string) string {
-	return path.Join(path.Dir(name), strings.Trim(strings.TrimSuffix(path.Base(name), path.Ext(name)), "0123456789abcdef")+path.Ext(name))
+// KindOf is a file's path without its numbers. A value file has two, with a dash between them.
+func KindOf(name string) string {
+	stem := strings.Trim(strings.TrimSuffix(path.Base(name), path.Ext(name)), "0123456789abcdef")
+	if strings.HasPrefix(stem, "VALUES-") {
+		stem = "VALUES-"
+	}
+	return path.Join(path.Dir(name), stem+path.Ext(name))
 }
 
 // misplace overwrites the blocks around a place from a file of the same kind, which may be one that was deleted.
 func (d *Disk) misplace(name string, at int, others []string, sameOffset bool, rnd *rand.Rand) {
 	n, size := d.find(name), sectorSize<<rnd.IntN(8)
-	sources := [][]byte{d.deleted[kindOf(name)]}
+	sources := [][]byte{d.deleted[KindOf(name)]}
 	for _, other := range others {
 		if other != name || !sameOffset {
 			sources = append(sources, d.find(other).data)
@@ -116,7 +121,7 @@ func (d *Disk) noteDeleted(name string) {
 		if d.deleted == nil {
 			d.deleted = map[string][]byte{}
 		}
-		d.deleted[kindOf(clean(name))] = slices.Clone(n.data)
+		d.deleted[KindOf(clean(name))] = slices.Clone(n.data)
 	}
 }
 

@@ -112,3 +112,10 @@ func TestTraps(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// Or the many value files would draw the damage away from the logs and the manifest.
+func TestValueFilesAreOfOneKind(t *testing.T) {
+	if kind := KindOf("state/VALUES-000001-6dc2.sst"); kind != KindOf("state/VALUES-000012-a5.sst") || kind == KindOf("state/000001.sst") {
+		t.Errorf("the first is of kind %s", kind)
+	}
+}
