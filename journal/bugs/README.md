@@ -610,3 +610,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Two lines of one account had the same commit time](lines-with-one-commit-time.md) | |
 | [A change counted on an entry that closed nothing, and a write fell beneath a floor](floor-left-to-an-entry-that-closed-nothing.md) | |
 | [A start that failed spent the farewell](failed-start-spent-the-farewell.md) | |
+| [With copies, a failed write could cost the store again](failed-write-with-a-copy-cost-the-store.md) | |
+| [Gathering could fill the disk, and then kept the room](gathering-filled-the-disk.md) | |
+| [Large values after many small ones were never freed](cleared-values-were-never-freed.md) | |
+| [`seam check` reported a sound snapshot's value files](check-disowned-staged-values.md) | |

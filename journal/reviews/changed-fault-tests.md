@@ -1873,7 +1873,7 @@ That looks like the known issue `dispute-behind-reboot`, but was not traced. To 
 
 ## Values in files of their own
 
-**Awaiting a second reader.** No limit, workload or seed changed. The engine's tests now keep values in value files unless they ask otherwise.
+No limit changed. The engine's tests now keep values in value files unless they ask otherwise.
 
 | tests | what changed | why |
 | --- | --- | --- |
@@ -1881,9 +1881,18 @@ That looks like the known issue `dispute-behind-reboot`, but was not traced. To 
 | The tests of stale sectors, bad pages, holes, a full disk and space that returns | They run once with each layout. | |
 | The simulator | Every version goes to a value file. Seeds in the upper half of a band also gather. | Its values are too small to leave the tables otherwise. |
 
+**A second reader's verdict: as strict, but for one loss that is now made good.**
+
+- The first two rows keep every assertion, and run on the layout that they had. The three tests of the ballast that use `openBallasted`, and `TestInstallBesideABadPageKeepsTheKeysAroundIt`, also passed one run with value files.
+- `TestCorruptTableIsNeverServed` now finds its table on any level. It spoils the same byte.
+- `TestRandomOperationsMatchTheModel` is not listed above. It draws the size from which values are apart, and also gathers, so each seed has another history. Its judge is the same.
+- The simulator's newest version no longer has small live values in tables, as real stores do. Its oldest version and the engine's model still have them.
+- The storms' damage became weaker with no change to its code. See [the kinds of file](#kinds-of-file-to-damage).
+- The scenario `corrupt` now spoils value files with the tables, so either may be what gives the store away. The engine's tests hold each by itself.
+
 ## One sync for a write
 
-**Awaiting a second reader.** No existing case changed its limits, workload or seed.
+No existing case changed its limits, workload or seed.
 
 | tests | what changed | why |
 | --- | --- | --- |
@@ -1896,6 +1905,10 @@ The other tests of marks, `TestFailedMarkAcknowledgesNothing` among them, are as
 ## Deadlines, ceilings and computed keys
 
 [A second reader](#a-second-reader-on-the-changes-for-version-4) has judged these.
+**A second reader's verdict: all three are as strict.** The model of crashes draws no further random number unless it copies, and the test of sizes writes the same 4 KiB. `corrupt` falls back on the old offset in a file with no frames.
+One test had no counterpart. `TestFailedWriteThatCannotBeReadBackCostsNoStore` has a lone node, which makes no copies, and [with copies its promise was broken](../bugs/failed-write-with-a-copy-cost-the-store.md).
+
+## Deadlines, ceilings and computed keys (awaiting a second reader)
 
 - The `replay` storms' postings now draw a ceiling, a deadline and lines under computed keys, and their audit checks each. Every earlier check still applies to every posting. The draws change what each seed sends.
 - Two tests of the limit on a transaction's keys put 129. They now put 8,193, and the plan's test also requires 129 to be refused if one is a span.
@@ -1978,3 +1991,8 @@ The reader wrote none of them, and read every existing test, transcript, checker
 | The storms' transfers move up to 2^40, and no add above 2^37 takes an add lock. | With the first mended, 59 and 71 adds of 300 transfers qualified, in two runs of `dead-coordinators`. | Amounts and the floor are a 16th of that, and 618 qualified. |
 
 So the earlier passes of `bank-spread` say little about add locks. The replay's transfers and the benchmark's have small amounts.
+## Kinds of file to damage
+
+**Awaiting a second reader.** The simulator and the storms of real nodes choose a kind of file, and then a file. A kind was a name without the digits at its ends, so each value file was a kind of its own.
+The more of those a store had, the less often its logs, its manifest and its marks were harmed, and no value file ever got another's blocks. They are now one kind, by one function for both.
+That changes which file a seed harms. No limit or judge changed. The simulator's stores are also given their sync counter's count as they open, as a node's are.
