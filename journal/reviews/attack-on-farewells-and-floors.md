@@ -39,7 +39,9 @@ Reboots by zone are much commoner than a full stop from which a zone does not re
 | A wide scan seals its idle ranges out of order. | read | The first answers come before every look, and the second after every seal. |
 | Something new is written before version 4. | read | Farewells, floors, the drop, the reserve and the first range's five each ask for it. A client may still send 0.3 a read of shape `IDLE`, which is refused as invalid, and then reads the ranges. |
 
+After the fixes, 120 seeds of the floors' band passed, and so did one run of the scenario `second-failure` on real processes under load.
+
 ## Not tried
 
 - Expiry and archives, beyond that no path but a leader's entry of writes makes a version.
-- Real processes under load, and the time that a long chain of keepers adds to the start of a large cluster.
+- Images of a stop on real processes under load, and the time that a long chain of keepers adds to the start of a large cluster.
