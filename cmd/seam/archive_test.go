@@ -57,3 +57,27 @@ func TestArchiveGoesToS3AndComesBackAsAnExport(t *testing.T) {
 	}
 	s.fails(1, "since it is archived", "archive", "cat", "--from", to)
 }
+
+func TestImportOfAnArchiveGivesEachKeyItsLastValue(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	to := t.TempDir()
+	for _, value := range []string{"old", "new"} {
+		s.ok("put", "j/1", value)
+		s.ok("put", "j/2", value)
+		s.ok("archive", "--prefix", "j/", "--to", to)
+	}
+	s.stdin = s.ok("archive", "cat", "--from", to)
+	s.prints("Wrote 2 keys.\n", "import", "-")
+	s.prints("j/1\tnew\nj/2\tnew\n", "scan", "", "")
+}
+
+func TestExpiryTakesNoEmptyBoundByMistake(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.fails(2, "--from-start", "policy", "set", "", "", "--expire-after", "24h")
+	s.fails(2, "--to-end", "policy", "set", "s/", "", "--expire-after", "24h")
+	s.prints("[]\n", "policy", "list", "--json")
+	s.mentions("24h", "policy", "set", "s/", "", "--expire-after", "24h", "--to-end")
+	s.prints("[]\n", "policy", "set", "", "", "--expire-after", "0", "--json")
+}

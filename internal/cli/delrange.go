@@ -28,20 +28,9 @@ that was never set cannot erase everything.`,
 		Example: "  seam del-range journal/2023/ journal/2024/\n  seam del-range --prefix journal/2024/\n  seam del-range journal/2031/ '' --to-end",
 	}
 	id := addRequestIDFlag(cmd)
-	// Both are off by default, for the reason at client.FromStart.
-	fromStart := cmd.Flags().Bool("from-start", false, "let an empty START mean the start of the keyspace")
-	toEnd := cmd.Flags().Bool("to-end", false, "let an empty END mean the end of the keyspace")
+	open := addOpenBounds(cmd)
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return open(args) }
 	var bounds spanArgs
-	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
-		switch {
-		case bounds.prefix:
-		case args[0] == "" && !*fromStart:
-			return invalid(errors.New("START is empty, so nothing was deleted; to delete from the start of the keyspace, add --from-start"))
-		case args[1] == "" && !*toEnd:
-			return invalid(errors.New("END is empty, so nothing was deleted; to delete up to the end of the keyspace, add --to-end"))
-		}
-		return nil
-	}
 	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
 		span := bounds.span(args)
 		var deleted atomic.Int64

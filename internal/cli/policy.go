@@ -51,7 +51,9 @@ is the end of the keyspace. What no flag names stays as it is.
 Ranges split at the span's bounds, and then change while they serve. Until they
 have all their replicas, "seam status" counts them as under-replicated.
 
-An expiry also deletes the keys that are already older, beginning at once.`,
+An expiry also deletes the keys that are already older. With one, an empty START needs
+--from-start, and an empty END --to-end, so that a variable that was never set cannot
+erase everything.`,
 		Example: `  seam policy set --prefix acct/ --replicas 5
   seam policy set "" "" --leader-zone us-east-1a
   seam policy set --prefix session/ --expire-after 24h`,
@@ -59,7 +61,11 @@ An expiry also deletes the keys that are already older, beginning at once.`,
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, `3 or 5; 0 follows "seam config set replicas"`)
 	cmd.Flags().StringVar(&zone, "leader-zone", "", `lead from this zone while a replica there is well; "" is any`)
 	cmd.Flags().DurationVar(&after, "expire-after", 0, "delete each key once it has not been written for this long; 0 is never")
+	open := addOpenBounds(cmd)
 	return policyCommand(cmd, func(ctx context.Context, s *session, span keys.Span) (*seampb.Policies, error) {
+		if err := open(cmd.Flags().Args()); err != nil && after != 0 {
+			return nil, err
+		}
 		req := &seampb.SetPolicyRequest{Nonce: nonce(), Start: span.Start, End: span.End}
 		if cmd.Flags().Changed("replicas") {
 			req.Replicas = &replicas

@@ -31,3 +31,20 @@ func (a *spanArgs) span(args [][]byte) keys.Span {
 	}
 	return keys.Span{Start: args[0], End: args[1]}
 }
+
+// addOpenBounds is for a command that deletes. It returns the check of its arguments, of which a prefix has only one.
+func addOpenBounds(cmd *cobra.Command) func(args []string) error {
+	// Both are off by default, for the reason at client.FromStart.
+	fromStart := cmd.Flags().Bool("from-start", false, "let an empty START mean the start of the keyspace")
+	toEnd := cmd.Flags().Bool("to-end", false, "let an empty END mean the end of the keyspace")
+	return func(args []string) error {
+		switch {
+		case len(args) < 2:
+		case args[0] == "" && !*fromStart:
+			return invalid(errors.New("START is empty, so nothing was deleted; to delete from the start of the keyspace, add --from-start"))
+		case args[1] == "" && !*toEnd:
+			return invalid(errors.New("END is empty, so nothing was deleted; to delete up to the end of the keyspace, add --to-end"))
+		}
+		return nil
+	}
+}

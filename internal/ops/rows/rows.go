@@ -28,7 +28,7 @@ type line struct {
 	KeyBase64   *string        `json:"key_base64,omitzero"`
 	Value       jsontext.Value `json:"value,omitzero"`
 	ValueBase64 *string        `json:"value_base64,omitzero"`
-	// An import ignores these, since it makes new versions.
+	// An import stores none of these, since it makes new versions.
 	Timestamp jsontext.Value `json:"timestamp,omitzero"`
 	Created   jsontext.Value `json:"created,omitzero"`
 	Version   jsontext.Value `json:"version,omitzero"`
@@ -71,7 +71,36 @@ func (e BadRow) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err
 
 // Read calls fn, which may keep its arguments, for each row. It takes UTF-8, or UTF-16 with a byte order mark,
 // and passes over blank lines. With escaped, \xNN in text is a byte.
+// Neighbors that have one key, and timestamps, are its versions, as an archive prints them. Only the last is a row.
 func Read(r io.Reader, escaped bool, fn func(key, value []byte) error) error {
+	var held row
+	release := func() error {
+		if held.key == nil {
+			return nil
+		}
+		defer func() { held = row{} }()
+		return fn(held.key, held.value)
+	}
+	err := readLines(r, escaped, func(next row) error {
+		if !held.stamped || !next.stamped || !bytes.Equal(held.key, next.key) {
+			if err := release(); err != nil {
+				return err
+			}
+		}
+		if held = next; next.stamped {
+			return nil
+		}
+		return release()
+	})
+	return cmp.Or(release(), err)
+}
+
+type row struct {
+	key, value []byte
+	stamped    bool
+}
+
+func readLines(r io.Reader, escaped bool, fn func(row) error) error {
 	r, err := asUTF8(r)
 	if err != nil {
 		return err
@@ -85,11 +114,11 @@ func Read(r io.Reader, escaped bool, fn func(key, value []byte) error) error {
 		if len(text) == 0 {
 			continue
 		}
-		key, value, err := parse(text, escaped)
+		next, err := parse(text, escaped)
 		if err != nil {
 			return cmp.Or(lines.Err(), error(BadRow{number, err}))
 		}
-		if err := fn(key, value); err != nil {
+		if err := fn(next); err != nil {
 			return err
 		}
 	}
@@ -113,11 +142,12 @@ func anyLineEnd(data []byte, atEOF bool) (advance int, token []byte, _ error) {
 	return advance, token, nil
 }
 
-func parse(text []byte, escaped bool) (key, value []byte, _ error) {
+func parse(text []byte, escaped bool) (row, error) {
 	var l line
 	if err := json.Unmarshal(text, &l, json.RejectUnknownMembers(true)); err != nil {
-		return nil, nil, explain(text, err)
+		return row{}, explain(text, err)
 	}
+	var value []byte
 	key, err := field("key", l.Key, l.KeyBase64, escaped)
 	if err == nil {
 		value, err = field("value", l.Value, l.ValueBase64, escaped)
@@ -133,7 +163,7 @@ func parse(text []byte, escaped bool) (key, value []byte, _ error) {
 	case len(value) > keys.MaxValueSize:
 		err = fmt.Errorf("the value has %d bytes; the limit is %d", len(value), keys.MaxValueSize)
 	}
-	return key, value, err
+	return row{key, value, l.Timestamp != nil}, err
 }
 
 // mayBeEscaped reports whether some other bytes are printed as this text.
