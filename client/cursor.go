@@ -37,7 +37,8 @@ type Cursor = impl.Cursor
 // CreateCursor makes a cursor at the present: after every write to the span that has been acknowledged, and before any that is sent
 // after the call. A scan At its timestamp gives the copy from which a feed can begin. A ttl of 0 is 48 hours, and the most is a week.
 //
-// If the certificate has that cursor already, it stays where it is, and takes any new ttl. So a reader may call this at each start.
+// If the certificate has that cursor already, it stays where it is, and takes any new ttl. One that has ended begins anew,
+// so a reader may call this at each start only if it resumes from a position of its own.
 func (c *Client) CreateCursor(ctx context.Context, name string, start, end []byte, ttl time.Duration) (Cursor, error) {
 	return (*impl.Client)(c).CreateCursor(ctx, name, start, end, ttl)
 }

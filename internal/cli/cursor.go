@@ -88,7 +88,8 @@ func newCursorCreate() *cobra.Command {
 there, and reads of the prefix at any time since are served. Advance the cursor as you save
 the changes. It ends if it falls --ttl behind. Any certificate that may read the prefix will do.
 
-If you have that cursor already, it stays where it is, and takes any new --ttl.`,
+If you have that cursor already, it stays where it is, and takes any new --ttl. One that
+has ended begins anew, and its reader then needs a new copy.`,
 		Example: "  seam export --prefix jrnl/ --at $(seam cursor create warehouse --prefix jrnl/) > copy.jsonl\n  seam watch --cursor warehouse --json",
 	}
 	ttl := cmd.Flags().Duration("ttl", 0, "how far behind the cursor may fall, up to 168h (default 48h)")
