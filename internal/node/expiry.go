@@ -1,13 +1,15 @@
 package node
 
 import (
+	"time"
+
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/expiry"
 )
 
 func (n *Node) startExpiry() {
-	n.expiry.Config = expiry.Config{Client: n.client, Logger: n.cfg.Logger, View: n.expiryView, Led: n.ledParts}
+	n.expiry.Config = expiry.Config{Client: n.client, Logger: n.cfg.Logger, View: n.expiryView, Aged: n.aged, Led: n.ledParts}
 	n.wg.Go(func() { n.expiry.Run(n.ctx) })
 }
 
@@ -19,6 +21,13 @@ func (n *Node) expiryView() (*system.Copy, int64) {
 		}
 	}
 	return nil, 0
+}
+
+func (n *Node) aged(d time.Duration) int64 {
+	if in := n.instance.Load(); in != nil && !in.store.Ended() {
+		return in.store.Expired(d)
+	}
+	return 0
 }
 
 func (n *Node) ledParts(span keys.Span) (parts []keys.Span) {

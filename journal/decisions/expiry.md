@@ -31,4 +31,4 @@ A new kind of step for a bounded add would also have been refused, but every tes
 | **Each leader's node scans the span, and deletes on a condition** | Chosen. It adds no entry, rule or format but the policy's field. |
 
 A pass reads every key of the span, so passes are a tenth of the expiry apart, and at most an hour. A deletion's deadline is the end of its policies' freshness, so a node that wakes from a pause cannot act on a policy that was dropped.
-The age goes by the vote of the wall clocks, and not by the cluster's clock, which follows a range that was left in the future. With three nodes on four crowded cores, 200,000 keys went in 10 s. It has not been run in the simulator, or with a wrong clock on real nodes.
+The age goes by the vote of the wall clocks, and not by the cluster's clock, which follows a range that was left in the future. It must also have passed as [time that two machines witnessed](../bugs/expiry-by-a-leap.md). With three nodes on four crowded cores, 200,000 keys went in 10 s. It has not been run in the simulator, or with a wrong clock on real nodes.

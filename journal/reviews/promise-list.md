@@ -224,6 +224,6 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P293 | After the loss of any two of five or more machines, settings change, a bystander can be drained, and a new node gets ready. | *`TestLostRangeHoldsUpNoBystander`* |
 | P294 | A distant zone leads the spans whose policy names it. A zone that is away is not copied for twelve times `node.dead-after`. | *`TestDistantRegionLeadsOnlyIfAskedAndWell`*, *`TestRegionThatIsAwayIsNotCopied`* |
 | P276 | `range.max-bytes` holds among any number of ranges if it is set. Consistency checks read under 20 MB a second on a node. | *`TestRangesGrowWithTheirNumberUnlessTheLimitIsSet`*, *`TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns`*. No run has had such a node. |
-| P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | *`TestKeysExpireAndNeverEarly`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
+| P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | *`TestKeysExpireAndNeverEarly`*, *`TestNoKeyAgesByALeapOfTheClock`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
 | P305 | `seam certs list` shows each certificate once, with its true state. A node warns before a caller's certificate expires. | *`TestListShowsEachCertificateOnceEvenIfItsFolderIsGone`*, *`TestCallerCountsUntilItRenewsOrStaysAwayOrIsRevoked`* |

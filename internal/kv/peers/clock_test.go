@@ -128,6 +128,25 @@ func TestWallTimeIsUnsureWhileNoClockIsOutvoted(t *testing.T) {
 	}
 }
 
+// Two machines start, and the one that is behind sets the time until the third is back. Then what they stamped looks old by the wall clocks alone.
+func TestNothingExpiresWhenASlowClockIsOutvoted(t *testing.T) {
+	w := newWorld(0, -month, 0)
+	w.stores[2].paused = true
+	w.boot(1, 101, 0)
+	w.boot(2, 101, -month)
+	w.run(doubtLasts + time.Minute)
+	stamped := w.stores[0].Now()
+	w.boot(3, 101, 0)
+	w.run(time.Minute)
+	for _, s := range w.stores {
+		if walls, sure := s.WallTime(); !sure || walls-stamped < int64(month) {
+			t.Errorf("by store %d's wall time it is %v old, and that is sure: %v", s.self, time.Duration(walls-stamped), sure)
+		} else if s.Expired(time.Hour) >= stamped {
+			t.Errorf("store %d takes a minute for an hour", s.self)
+		}
+	}
+}
+
 func TestFastClockGivesWayAsSoonAsItHearsAnother(t *testing.T) {
 	w := newWorld(0, month)
 	fast := w.boot(2, 101, month)

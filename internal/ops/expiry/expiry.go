@@ -34,6 +34,8 @@ type Config struct {
 	Logger *slog.Logger
 	// View returns the node's copy of the policies, or nil unless that is fresh and most of the machines' clocks agree on the time.
 	View func() (c *system.Copy, now int64)
+	// Aged returns a time such that whatever the cluster's clock stamped before it is so old, even if that clock has since leapt.
+	Aged func(time.Duration) int64
 	// Led returns the parts of a span whose ranges the node seems to lead.
 	Led func(keys.Span) []keys.Span
 }
@@ -120,7 +122,7 @@ func (s *Sweeper) expire(ctx context.Context, items []client.Item) (rest []clien
 	}
 	items = slices.DeleteFunc(items, func(item client.Item) bool {
 		after := c.Policies.At(item.Key).GetExpireAfter()
-		return after <= 0 || now-item.Modified < after
+		return after <= 0 || now-item.Modified < after || item.Modified > s.Aged(time.Duration(after))
 	})
 	txn, n := client.NewTxn().Counted(), 0
 	for size := 0; n < min(len(items), batchKeys) && size < batchBytes; n++ {

@@ -102,6 +102,7 @@ func TestPausedSweeperDeletesNothingThatIsNoLongerDue(t *testing.T) {
 			now, sweeps, paused := c.Now()+int64(time.Hour), 0, false
 			held := &system.Copy{Policies: system.Policies{{ExpireAfter: int64(time.Minute)}}, FreshUntil: now}
 			s := &expiry.Sweeper{Config: expiry.Config{Client: c, Logger: slog.New(slog.DiscardHandler)}}
+			s.Aged = func(d time.Duration) int64 { return now - int64(d) }
 			s.Led = func(all keys.Span) []keys.Span {
 				sweeps++
 				return []keys.Span{all}
@@ -126,6 +127,32 @@ func TestPausedSweeperDeletesNothingThatIsNoLongerDue(t *testing.T) {
 				t.Errorf("the keys left are %v", page.Items)
 			}
 		})
+	}
+}
+
+// The clock was an hour behind when "b" was written, and has leapt since.
+func TestNoKeyAgesByALeapOfTheClock(t *testing.T) {
+	_, c := start(t, testcluster.Config{Nodes: 1})
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	old, err := c.Put(ctx, []byte("a"), nil)
+	must(t, err)
+	_, err = c.Put(ctx, []byte("b"), nil)
+	must(t, err)
+	now := c.Now() + int64(time.Hour)
+	s := &expiry.Sweeper{Config: expiry.Config{Client: c, Logger: slog.New(slog.DiscardHandler)}}
+	s.Aged = func(time.Duration) int64 { return old.Timestamp }
+	s.Led = func(all keys.Span) []keys.Span { return []keys.Span{all} }
+	s.View = func() (*system.Copy, int64) {
+		if s.Expired.Load() > 0 {
+			stop()
+		}
+		return &system.Copy{Policies: system.Policies{{ExpireAfter: int64(time.Minute)}}, FreshUntil: now}, now
+	}
+	s.Run(ctx)
+	page, err := c.Scan(t.Context(), nil, nil)
+	if must(t, err); len(page.Items) != 1 || string(page.Items[0].Key) != "b" {
+		t.Errorf("the keys left are %v", page.Items)
 	}
 }
 
