@@ -1,0 +1,33 @@
+# An attack on expiry, archives, cursors and backups
+
+A model that wrote none of these read their code, and used the commands on clusters of `seam local`. It looked for lost data, a false success, and a certificate that reaches past its prefixes.
+
+## Found
+
+| what | how | state |
+| --- | --- | --- |
+| [A leap of the clock expired new keys](../bugs/expiry-by-a-leap.md) | reading, and then the clocks' model | Fixed for a node that saw the leap. The rest is in the README. |
+| [An empty bound let every key expire](../bugs/expiry-of-an-empty-bound.md) | reading | fixed |
+| [An import of an archive gave a key's oldest value](../bugs/archive-imported-oldest-first.md) | the manual's recipe | fixed |
+| The manual let a reader create its cursor at each start. One that has expired then begins anew, and a reader that resumes from it skips changes with no error. | reading | The advice is corrected. The answer still does not say whether the cursor is new. |
+| `restore --prefix --deleted-from` does not read partial manifests. It says that the backup ends earlier. | a run | a known issue |
+| `restore --prefix` does not print the time that it took, which for a lost range is that of the loss. | a run | left |
+
+## What held
+
+| attack | outcome |
+| --- | --- |
+| Two archivals at once, eight times, killed after 1 to 4 s unless they had ended, beside a writer of 8,000 late puts. | The archive and the cluster together had the last value of each of 61,117 keys. Only about the first pair was killed. |
+| An archival of a key, and of a prefix, of 4,096 bytes. One to `/dev/null`, one with a reader's certificate, and one of a range with no majority. | The first two worked. The others failed, and deleted nothing. |
+| A certificate for `t/` tried to archive, watch, and create, list, advance or drop cursors of other keys, and to set an expiry. It also sent 19 queries to `GET /v1/watch`, with empty, doubled, misspelled and open bounds. | It saw and changed nothing outside `t/`. It can learn that a cursor's name is taken. |
+| A certificate was revoked during a feed over HTTP. Another feed began before the kept history. | The first ended in about a second. The second got its error before any line. |
+| With `history.keep=1s`, two of a range's three nodes were paused, twice, under a following backup. Meanwhile came an archival to the same place, a new expiry, a prune, and three more backups. | Those backups failed, and the prune deleted nothing. Afterwards `verify` passed, and restores of three times within the outages were exact. The one from before the expiry had its keys, and not the policy. |
+| `seam certs --ttl` with 12 values, and `list` on a missing, an empty and a holder's folder, and with a revoked certificate. | Each bad one was refused with its cause. |
+
+## Only read
+
+Idle rounds, takeovers between a partial and a whole manifest of one name, and forks with archived manifests were read and not run. Nothing was run on S3 beyond the existing tests.
+One order of events may hide a fork. Two copies write at once, the operator deletes the `fork-` file but not the drill's manifest, and the real cluster writes no more.
+Once the real one's manifest is archived, the drill's later one vouches for it, and the drill can back up there. The manual says to delete the drill's manifest.
+
+Expiry has still not run in the simulator, or on real nodes with a wrong clock.
