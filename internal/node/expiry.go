@@ -25,7 +25,7 @@ func (n *Node) expiryView() (*system.Copy, int64) {
 
 func (n *Node) aged(d time.Duration) int64 {
 	if in := n.instance.Load(); in != nil && !in.store.Ended() {
-		return in.store.Expired(d)
+		return in.store.Outlived(d)
 	}
 	return 0
 }

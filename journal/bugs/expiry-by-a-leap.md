@@ -10,7 +10,8 @@ A clock that runs slow beside only one other machine holds the time back too. A 
 
 **The fix.** A key must be old by both measures. So a node that has just started waits for the expiry or ten minutes, and a leap makes keys late by as much.
 
-**What is left.** A node that starts after the write has not seen the leap. After its ten minutes it takes the stamp at its word, as the third machine does above.
-To close that, the cluster must record the periods in which its time was behind, and the sweeper must add the lag to stamps that lie in one. [The README](../../README.md#known-issues) has it.
+**The second fix.** That left a node that starts after the write, which has not seen the leap, and after its ten minutes took the stamp at its word. Now a node waits for the whole expiry, so every older key counts as written when it started.
 
-**The tests.** `TestNothingExpiresWhenASlowClockIsOutvoted` shows both measures in the clocks' model, and `TestNoKeyAgesByALeapOfTheClock` the sweeper. The mutant is `expiry-by-a-leap`. Neither has real nodes with a wrong clock.
+**What is left** costs only time. Nodes that restart more often than the expiry delete nothing. A range could log marks of witnessed time, as it does for request IDs, and those would outlast restarts.
+
+**The tests.** `TestNothingExpiresWhenASlowClockIsOutvoted` shows both measures in the clocks' model, and `TestNoKeyAgesByALeapOfTheClock` the sweeper. The mutants are `expiry-by-a-leap` and `expiry-after-a-start`. Neither has real nodes with a wrong clock.

@@ -33,8 +33,8 @@ func (s *Store) Time() (now int64, sure bool) { return s.env.Peers.Time() }
 // WallTime is that of peers.Table.
 func (s *Store) WallTime() (walls int64, sure bool) { return s.env.Peers.WallTime() }
 
-// Expired is that of peers.Table.
-func (s *Store) Expired(keep time.Duration) int64 { return s.env.Peers.Expired(keep) }
+// Outlived is that of peers.Table.
+func (s *Store) Outlived(d time.Duration) int64 { return s.env.Peers.Outlived(d) }
 
 // LatestWallTime is that of peers.Table.
 func (s *Store) LatestWallTime() (latest int64, sure bool) { return s.env.Peers.LatestWallTime() }
