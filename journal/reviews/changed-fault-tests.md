@@ -1996,3 +1996,10 @@ So the earlier passes of `bank-spread` say little about add locks. The replay's 
 **Awaiting a second reader.** The simulator and the storms of real nodes choose a kind of file, and then a file. A kind was a name without the digits at its ends, so each value file was a kind of its own.
 The more of those a store had, the less often its logs, its manifest and its marks were harmed, and no value file ever got another's blocks. They are now one kind, by one function for both.
 That changes which file a seed harms. No limit or judge changed. The simulator's stores are also given their sync counter's count as they open, as a node's are.
+
+## The reviewers' own changes, read again
+
+| change | verdict of one who did not write it |
+| --- | --- |
+| Kinds of file to damage | As strict. Only value files' names are folded, so each other kind has the share of damage that it had before they existed. |
+| Storms with forced add locks | As strict. Other runs keep their amounts and floor, and their dying coordinators are again those of 0.3. In forced runs both shrink by the same factor, so balances meet the floor as often. |
