@@ -114,3 +114,55 @@ func TestVerdicts(t *testing.T) {
 		}
 	}
 }
+
+// Each story begins with a quiet add to "a" that its home has committed at timestamp 30. What follows has timestamp 20.
+func TestOnlyAnAddGoesBeneathAnAddThatNobodyHasSeen(t *testing.T) {
+	add := &seampb.Step{Kind: seampb.Step_ADD, Key: []byte("a"), Delta: 1}
+	commit := func(s *story, step *seampb.Step, at int64) *Attempt {
+		a := s.BeginTxn(&seampb.Txn{Then: []*seampb.Step{step}}).Committing()
+		s.note(a.Decided(&seampb.Outcome{Timestamp: at}, "n1"))
+		return a
+	}
+	verdict := func(commute bool, first *seampb.Step, tell func(*story, *Attempt)) error {
+		s := &story{History: New([]string{"a", "b"})}
+		s.AddsCommute = commute
+		tell(s, commit(s, first, 30))
+		return errors.Join(s.err, s.Check(), s.Fork().Check())
+	}
+	beneath := func(s *story, _ *Attempt) { commit(s, add, 20) }
+	if err := verdict(true, add, beneath); err != nil {
+		t.Error(err)
+	}
+	total := &seampb.Step{Kind: seampb.Step_ADD, Key: []byte("a"), Delta: 1, WantValue: true}
+	if verdict(false, add, beneath) == nil || verdict(true, total, beneath) == nil {
+		t.Error("an add beneath an exclusive lock's went unnoticed")
+	}
+	answered := func(replayed bool) func(*story, *Attempt) {
+		return func(s *story, a *Attempt) {
+			result, own := &seampb.TxnResult{Timestamp: 30, Replayed: replayed, Branch: &seampb.Branch{Succeeded: true}}, []*Attempt{a}
+			if replayed {
+				own = nil
+			}
+			if err := a.t.Answered(result, own); err != nil {
+				t.Error(err)
+			}
+			beneath(s, a)
+		}
+	}
+	for name, tell := range map[string]func(*story, *Attempt){
+		"an add after its answer":          answered(false),
+		"an add after its repeat's answer": answered(true),
+		"an add after a read of it":        func(s *story, a *Attempt) { s.get(30, item("2", 20, 30, 2)); beneath(s, a) },
+		"an add that returns the total":    func(s *story, _ *Attempt) { commit(s, total, 20) },
+		"a put":                            func(s *story, _ *Attempt) { commit(s, &seampb.Step{Kind: seampb.Step_PUT, Key: []byte("a")}, 20) },
+		"a plain add":                      func(s *story, _ *Attempt) { s.answer(s.add(), 20, 1, nil) },
+		"a current read between the two": func(s *story, a *Attempt) {
+			beneath(s, a)
+			s.read(seampb.Read_CURRENT, seampb.Read_GET, &seampb.Response{Timestamp: 25, Item: item("1", 20, 20, 1)})
+		},
+	} {
+		if verdict(true, add, tell) == nil {
+			t.Errorf("%s went unnoticed", name)
+		}
+	}
+}

@@ -83,7 +83,7 @@ func (h *History) checkOrder() error {
 			case w.txn == nil:
 				p.op = g.Add(v, w.began, w.answered)
 			default:
-				p.op, p.commutes = w.txn.in(&g, txns), h.AddsCommute && w.txn.onlyAdds(h.keys[k])
+				p.op, p.commutes = w.txn.in(&g, txns), w.txn.commutes(k)
 			}
 			before := i - 1
 			for p.commutes && before >= 0 && lineages[k][before].commutes {
