@@ -137,7 +137,9 @@ func (ctl *Controller) takeStep(step placement.Step) bool {
 	}
 	ctl.moves.movedAt, ctl.moves.settledAt = ctl.clock.Now(), ctl.clock.Now()+unsettledFor
 	if step.Early {
-		ctl.env.Counters.DroppedEarly.Add(1)
+		if ctl.env.Counters.DroppedEarly.Add(1); ctl.env.OnEarlyDrop != nil {
+			ctl.env.OnEarlyDrop(ctl.desc(), step.Outgoing)
+		}
 	}
 	if m := ctl.desc().OnStore(step.Store); step.Action == placement.Remove && !m.Leaving && !m.Reserve {
 		ctl.moves.failed = append(ctl.moves.failed[max(0, len(ctl.moves.failed)+1-maxFailed):], step.Store)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/cluster/placement"
@@ -86,6 +87,8 @@ type Config struct {
 	Epoch time.Time
 	// AlwaysLate is for simulations, whose workers are never busy enough for followers to apply late.
 	AlwaysLate bool
+	// OnEarlyDrop is for simulations. It hears of each voter that a leader sets out to drop early (R45).
+	OnEarlyDrop func(from *seampb.Descriptor, store uint64)
 	// watchReads is for a real clock. Pebble's goroutines, which read too, keep no simulated time.
 	watchReads bool
 	// Uncached is for simulations. It says whether reading a key, or the log if that is nil, would wait for the disk.

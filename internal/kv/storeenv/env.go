@@ -31,7 +31,9 @@ type Env struct {
 	Disks quorum.Disks
 	// OnRecord, unless nil, is called before a replica that holds a record of the store's incarnation says anything more.
 	OnRecord func()
-	Versions Versions
+	// OnEarlyDrop is that of the store's Config.
+	OnEarlyDrop func(from *seampb.Descriptor, store uint64)
+	Versions    Versions
 	// Marks is nil in a store with no sync counter.
 	Marks Marks
 	// Rebuilt is that of its wire.Identity.

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/testing/frames"
@@ -162,8 +163,11 @@ type Cluster struct {
 	unproven bool
 	// forgot is set once some disk has been wiped or restored.
 	forgot bool
-	// These are set in a copy of a cluster that had dropped a voter early, or left a farewell.
-	copiedAfterDrop, copiedAfterFarewell bool
+	// copiedAfterFarewell is set in a copy of a cluster that had left a farewell.
+	copiedAfterFarewell bool
+	// earlyDrops includes those of the cluster that this is a copy of, and shownBefore has that one's descriptors.
+	earlyDrops  []earlyDrop
+	shownBefore []*seampb.Descriptor
 	// reached has the most syncs that were made in each incarnation.
 	reached map[uint64]uint64
 

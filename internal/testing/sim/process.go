@@ -106,7 +106,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil }, Farewell: proof,
 	}
 	p.versions = storeenv.Versions{Newest: cmp.Or(n.build, c.config.Build, version.Newest), Cluster: p.clusterVersion}
-	config.Versions, config.Counted = p.versions, n.folder().Counted
+	config.Versions, config.Counted, config.OnEarlyDrop = p.versions, n.folder().Counted, c.noteEarlyDrop
 	config.ApartFrom = 1 // the values are tiny
 	if c.config.UnevenWorkers {
 		config.Workers = 1 + int(config.Seed%3)

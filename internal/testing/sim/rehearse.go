@@ -60,7 +60,7 @@ func (c *Cluster) copyAfter(kinds []Crash, lost ...*Node) *Cluster {
 	r.history, r.config.WrongClock = c.doubtBatches(c.history.Fork()), false
 	r.trace.Since, r.trace.prefix = r.trace.Since-c.now, "rehearsal "
 	kind := pick(c, kinds...)
-	r.copiedAfterDrop, r.copiedAfterFarewell = c.hasDroppedEarly(), c.counts.Stores[farewellsLeft] > 0
+	r.earlyDrops, r.shownBefore, r.copiedAfterFarewell = slices.Clone(c.earlyDrops), c.shown(), c.counts.Stores[farewellsLeft] > 0
 	twins := make(map[*Node]*Node)
 	for _, n := range c.Nodes {
 		twin := r.addNode(n.disk.Crash(n.loss(kind)))

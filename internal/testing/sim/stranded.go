@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,21 +35,53 @@ func (c *Cluster) Stranded() *seampb.Descriptor {
 	return nil
 }
 
-// lostOneOfTwo leaves out a range that has dropped a store which is lost too, since no drop is to blame for that.
-func (c *Cluster) lostOneOfTwo(d *seampb.Descriptor) bool {
-	lost := func(m *seampb.Member) bool {
-		s := c.byID[m.Store]
-		return s.gone || s.node.retired || s.node.identity != s
-	}
-	left := slices.DeleteFunc(slices.Clone(d.Members), func(m *seampb.Member) bool { return !m.VotesAfter() || m.Joining })
-	dropped := func(m *seampb.Member) bool { return (m.Leaving || m.Reserve) && lost(m) }
-	return len(left) == 2 && lost(left[0]) != lost(left[1]) && !slices.ContainsFunc(d.Members, dropped) && c.hasDroppedEarly()
+// An earlyDrop is one that a leader has proposed. It may not have taken effect.
+type earlyDrop struct {
+	from  *seampb.Descriptor
+	store uint64
 }
 
-// hasDroppedEarly reports whether any range has, in this cluster or the one that it was copied from.
-func (c *Cluster) hasDroppedEarly() bool {
-	return c.copiedAfterDrop || c.counts.Stores[droppedEarly] > 0 ||
-		slices.ContainsFunc(c.running(), func(n *Node) bool { return n.Store().Stats().DroppedEarly > 0 })
+func (c *Cluster) noteEarlyDrop(from *seampb.Descriptor, store uint64) {
+	c.earlyDrops = append(c.earlyDrops, earlyDrop{from, store})
+}
+
+// shown returns the descriptors that have been seen here, or in the cluster that this is a copy of, in any order.
+func (c *Cluster) shown() []*seampb.Descriptor {
+	return slices.AppendSeq(slices.Clone(c.shownBefore), maps.Values(c.watch.descriptors))
+}
+
+// settledVoters returns the stores that vote both before and after any change that is under way.
+func settledVoters(d *seampb.Descriptor) (stores []uint64) {
+	for _, m := range d.Members {
+		if m.VotesAfter() && !m.Joining {
+			stores = append(stores, m.Store)
+		}
+	}
+	return stores
+}
+
+// lostOneOfTwo leaves out a range that has dropped a store which is lost too, since no drop is to blame for that.
+func (c *Cluster) lostOneOfTwo(d *seampb.Descriptor) bool {
+	lost := func(store uint64) bool {
+		s := c.byID[store]
+		return s.gone || s.node.retired || s.node.identity != s
+	}
+	left := settledVoters(d)
+	dropped := func(m *seampb.Member) bool { return (m.Leaving || m.Reserve) && lost(m.Store) }
+	toBlame := func(e earlyDrop) bool { return e.leftShort(d, c.shown()) && !lost(e.store) }
+	return len(left) == 2 && lost(left[0]) != lost(left[1]) && !slices.ContainsFunc(d.Members, dropped) && slices.ContainsFunc(c.earlyDrops, toBlame)
+}
+
+// leftShort reports whether a range has keys that lost the voter, and have not been shown with three since.
+// A key's generation rises through splits and merges, so that follows them.
+func (e earlyDrop) leftShort(d *seampb.Descriptor, shown []*seampb.Descriptor) bool {
+	if d.Generation <= e.from.Generation || !d.Span().Overlaps(e.from.Span()) || slices.Contains(settledVoters(d), e.store) {
+		return false
+	}
+	both := d.Span().Intersect(e.from.Span())
+	return !slices.ContainsFunc(shown, func(o *seampb.Descriptor) bool {
+		return e.from.Generation < o.Generation && o.Generation < d.Generation && o.Span().Overlaps(both) && len(settledVoters(o)) > 2
+	})
 }
 
 func (c *Cluster) awaitsGoneVoter(d *seampb.Descriptor) bool {
