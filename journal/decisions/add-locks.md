@@ -127,6 +127,7 @@ The model had passed all of these.
   That is still serializable, since adds commute, but a feed would show them in the wrong order. A lock now serves only those that came before it was asked for, and a copy of a Lock serves nobody.
 - **Two adds that were under way at once committed in one order, and had their timestamps in the other.** A write and a get of another key, on a clock 2 ms behind, showed which came first.
   No current read can see the state between them, so every answer is strictly serializable. To prevent it, the later one would have to ask the counter's range again once it had all its other locks, which is one more round. The guarantees now say so.
+- **An add went beneath one that had committed, but had not been answered**, in seed 71,000,000,094 alone of 175. [The oracle was wrong](../reviews/changed-fault-tests.md#an-add-beneath-one-that-had-committed).
 - **After a salvage, one dropped add lock made every later payment on its key "outcome unknown".** The design had called that safe but wide. Its mark now names the grant, and doubts only the adds with that receipt.
 - **A plain write waited 78 ms among four sessions**, since one of them took each gap before it. Its claim now keeps out every Lock.
 
@@ -134,9 +135,6 @@ With spreading forced, these storms of real clusters each passed once: `bank-spr
 
 ## Not done
 
-- **Seed 71,000,000,094 fails, at "transactions: do not spread while rounds are slow"**, and was the only one of 175. One add had committed with a timestamp 100 ms ahead, and its Unlock was still on its way.
-  A second was sent then, and got an earlier timestamp. The oracle counts an add as known once its home has decided, though no caller had been answered, so both were still under way, as the guarantees allow.
-  The oracle is unchanged. For a quiet add it should go by what has been acknowledged or read, and a second reader should first agree that this is the promise.
 - While one node coordinates it takes no add locks, so a lost home still stops a fee account at light load. To take them always is one condition in `Service.spreading`, and would put them under every storm.
 - Behind a lost home, the first coordinator's own adds to a key wait too, if one of its transactions needs that key's exact value.
 - A transaction whose busy key is contended goes to the first node, and not to one chosen by the key. One with two such keys would stop both nodes in turn.

@@ -2003,3 +2003,38 @@ That changes which file a seed harms. No limit or judge changed. The simulator's
 | --- | --- |
 | Kinds of file to damage | As strict. Only value files' names are folded, so each other kind has the share of damage that it had before they existed. |
 | Storms with forced add locks | As strict. Other runs keep their amounts and floor, and their dying coordinators are again those of 0.3. In forced runs both shrink by the same factor, so balances meet the floor as often. |
+## An add beneath one that had committed
+
+**Awaiting a second reader.** This was judged and changed by a reader who had not written add locks.
+
+Seed 71000000094 fails at "transactions: do not spread while rounds are slow". A quiet add had committed with a timestamp ahead of its counter's range, and its Unlock was on its way.
+A second was sent then, and got a timestamp 80 ms earlier. The oracle called that stale, since it took a change as known once its home had decided.
+
+**The oracle was wrong.** The first add holds its lock from before its Commit until its Unlock, and until then neither it nor a repeat is answered (R30, R32).
+The second is deferred behind that lock (R62), and current reads of the counter wait for it. So every current read has both adds or neither, and the order of Commits explains every answer. Floors hold in both orders (R61).
+
+The caveat in the guarantees is right, but left one thing unsaid. A caller can read the first transaction on *another* key, then send the second, and still get the earlier timestamp.
+A feed, a read of the past and the counter's time of modification then show the order of the timestamps. The guarantees now say so.
+`TestNoCurrentReadSeesAnAddWithoutOneThatCommittedBeforeIt` plays that, with a get, and with a scan that begins at each of four stages.
+
+| with `AddsCommute`, which only the storms that spread set | must have a later timestamp than |
+| --- | --- |
+| A quiet add | Every change to its key that had committed, **except** a quiet add that had been neither answered nor read on that key. A repeat's answer counts. |
+| Every other write, and every current read | Every change that had committed, as before. |
+
+The check of one order in real time is unchanged, and still dates a transaction by its Commit. A rehearsal's history now inherits `AddsCommute`.
+The seed passes at that commit with the new oracle, and is among the regressions, though later commits change its course.
+`TestOnlyAnAddGoesBeneathAnAddThatNobodyHasSeen` has nine wrong histories that must still be noticed.
+With `AddsCommute` forced on in the scripted tests, the oracle itself calls `R60 asked-since-it-came` stale, and the new test fails under `R30 answer-after-unlock`. The other mutants' tests do not set it.
+
+## The excuse for an early drop goes by the range
+
+**Awaiting a second reader.** It is stricter, and answers the finding on `lostOneOfTwo` above.
+
+A leader now tells the simulator the descriptor and the store of each early drop (R45). A range that loses one of two voters is excused only if all of these hold:
+
+- It has keys of the range that dropped, at a later generation. That follows splits and merges.
+- The dropped store no longer votes in it, and is not lost itself, even if it is no longer a member.
+- Those keys have not been seen with three voters since. The simulator looks every 20 ms, so it could miss a shorter spell.
+
+`TestEarlyDropExcusesOnlyTheKeysThatItLeftShort` has the cases. Seeds 1 to 400, with 68 early drops and 1,619 rehearsals, all pass, and so do the simulator's tests and scripts.
