@@ -2038,3 +2038,5 @@ A leader now tells the simulator the descriptor and the store of each early drop
 - Those keys have not been seen with three voters since. The simulator looks every 20 ms, so it could miss a shorter spell.
 
 `TestEarlyDropExcusesOnlyTheKeysThatItLeftShort` has the cases. Seeds 1 to 400, with 68 early drops and 1,619 rehearsals, all pass, and so do the simulator's tests and scripts.
+| Quiet adds beneath an unanswered one | Without `AddsCommute` the oracle is as before. With it, it allows just what the guarantees now allow. That is less than one coordinator gives: a caller who saw the first transaction on another key can find its own add dated earlier. It is one more reason that spreading stays off. |
+| `lostOneOfTwo`, tied to its range | Stricter than the version that it replaces. It still excuses what 0.3 survived, which is the stated price of the early drop. |
