@@ -181,6 +181,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [baseline](runs/baseline.md) | What did the first whole version do? Later ones are measured against it. |
 | [whole-job](runs/whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
 | [final-figures](runs/final-figures.md) | Which runs are behind the guide to performance? |
+| [one-sync-and-value-files](runs/one-sync-and-value-files.md) | What did the main job and transfers measure with one sync and value files? |
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
 | [scale](runs/scale.md) | What broke at 300 servers, and at 1,000? |
