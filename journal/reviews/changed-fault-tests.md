@@ -1902,13 +1902,12 @@ No existing case changed its limits, workload or seed.
 
 The other tests of marks, `TestFailedMarkAcknowledgesNothing` among them, are as they were, and so meet only frames with marks. `copy_test.go` has their counterparts for copies.
 
-## Deadlines, ceilings and computed keys
-
-[A second reader](#a-second-reader-on-the-changes-for-version-4) has judged these.
 **A second reader's verdict: all three are as strict.** The model of crashes draws no further random number unless it copies, and the test of sizes writes the same 4 KiB. `corrupt` falls back on the old offset in a file with no frames.
 One test had no counterpart. `TestFailedWriteThatCannotBeReadBackCostsNoStore` has a lone node, which makes no copies, and [with copies its promise was broken](../bugs/failed-write-with-a-copy-cost-the-store.md).
 
-## Deadlines, ceilings and computed keys (awaiting a second reader)
+## Deadlines, ceilings and computed keys
+
+[A second reader](#a-second-reader-on-the-changes-for-version-4) has judged these.
 
 - The `replay` storms' postings now draw a ceiling, a deadline and lines under computed keys, and their audit checks each. Every earlier check still applies to every posting. The draws change what each seed sends.
 - Two tests of the limit on a transaction's keys put 129. They now put 8,193, and the plan's test also requires 129 to be refused if one is a span.
@@ -1959,7 +1958,7 @@ The reader wrote none of them, and read every existing test, transcript, checker
 
 | test | finding |
 | --- | --- |
-| The simulator's `lostOneOfTwo` | **Weaker.** Three seeds failed on the early drop, and the oracle was changed, not the system. A range that used to go on now needs a salvage, which must still keep every write. The manual states that price. But the excuse is also wider than the price: one early drop anywhere in a run excuses every range that has two voters and loses one, however it came to two. Seeds 1 to 400 had 68 early drops, and used the excuse in 6 of 1,619 rehearsals. In one of those the range had no dropped store among its members. It should go by the range's own drop. |
+| The simulator's `lostOneOfTwo` | **Weaker.** Three seeds failed on the early drop, and the oracle was changed, not the system. A range that used to go on now needs a salvage, which must still keep every write. The manual states that price. But the excuse is also wider than the price: one early drop anywhere in a run excuses every range that has two voters and loses one, however it came to two. Seeds 1 to 400 had 68 early drops, and used the excuse in 6 of 1,619 rehearsals. In one of those the range had no dropped store among its members. [It now goes by the range's own drop](#the-excuse-for-an-early-drop-goes-by-the-range). |
 | `last_copy_of_a_right_half`, second case | **Weaker**, for the same reason. Its guard is tested as before, but under `node.drop-after=1h`. Nothing plays that story with the default. |
 | The simulator's layout of values | **Weaker.** At version 4 every version goes to a value file, where a node keeps those under 64 bytes in its tables. So balances are simulated as a node stores them only in the seeds of the oldest version. With the node's threshold put back by hand in every other cluster, seeds 1 to 400 passed. The seed should choose. |
 | `TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns` | **Weaker, with its promise.** A wrong replica on a node of 1 TB may serve for 21 hours in place of one. The manual says so. |
@@ -1983,7 +1982,7 @@ The reader wrote none of them, and read every existing test, transcript, checker
 
 ### Two runs that hardly met add locks
 
-**Awaiting a second reader**, since the reader made this change. Runs without `txn.spread-from=1` send what they did, with the same limits.
+The reader made this change. [Another reader](#the-reviewers-own-changes-read-again) has judged this. Runs without `txn.spread-from=1` send what they did, with the same limits.
 
 | what was wrong | how it showed | now, with `txn.spread-from=1` |
 | --- | --- | --- |
@@ -1991,9 +1990,10 @@ The reader wrote none of them, and read every existing test, transcript, checker
 | The storms' transfers move up to 2^40, and no add above 2^37 takes an add lock. | With the first mended, 59 and 71 adds of 300 transfers qualified, in two runs of `dead-coordinators`. | Amounts and the floor are a 16th of that, and 618 qualified. |
 
 So the earlier passes of `bank-spread` say little about add locks. The replay's transfers and the benchmark's have small amounts.
+
 ## Kinds of file to damage
 
-**Awaiting a second reader.** The simulator and the storms of real nodes choose a kind of file, and then a file. A kind was a name without the digits at its ends, so each value file was a kind of its own.
+[Another reader](#the-reviewers-own-changes-read-again) has judged this. The simulator and the storms of real nodes choose a kind of file, and then a file. A kind was a name without the digits at its ends, so each value file was a kind of its own.
 The more of those a store had, the less often its logs, its manifest and its marks were harmed, and no value file ever got another's blocks. They are now one kind, by one function for both.
 That changes which file a seed harms. No limit or judge changed. The simulator's stores are also given their sync counter's count as they open, as a node's are.
 
@@ -2003,9 +2003,12 @@ That changes which file a seed harms. No limit or judge changed. The simulator's
 | --- | --- |
 | Kinds of file to damage | As strict. Only value files' names are folded, so each other kind has the share of damage that it had before they existed. |
 | Storms with forced add locks | As strict. Other runs keep their amounts and floor, and their dying coordinators are again those of 0.3. In forced runs both shrink by the same factor, so balances meet the floor as often. |
+| Quiet adds beneath an unanswered one | Without `AddsCommute` the oracle is as before. With it, it allows just what the guarantees now allow. That is less than one coordinator gives: a caller who saw the first transaction on another key can find its own add dated earlier. It is one more reason that spreading stays off. |
+| `lostOneOfTwo`, tied to its range | Stricter than the version that it replaces. It still excuses what 0.3 survived, which is the stated price of the early drop. |
+
 ## An add beneath one that had committed
 
-**Awaiting a second reader.** This was judged and changed by a reader who had not written add locks.
+[Another reader](#the-reviewers-own-changes-read-again) has checked this. It was judged and changed by a reader who had not written add locks.
 
 Seed 71000000094 fails at "transactions: do not spread while rounds are slow". A quiet add had committed with a timestamp ahead of its counter's range, and its Unlock was on its way.
 A second was sent then, and got a timestamp 80 ms earlier. The oracle called that stale, since it took a change as known once its home had decided.
@@ -2029,7 +2032,7 @@ With `AddsCommute` forced on in the scripted tests, the oracle itself calls `R60
 
 ## The excuse for an early drop goes by the range
 
-**Awaiting a second reader.** It is stricter, and answers the finding on `lostOneOfTwo` above.
+[Another reader](#the-reviewers-own-changes-read-again) has judged this. It is stricter, and answers the finding on `lostOneOfTwo` above.
 
 A leader now tells the simulator the descriptor and the store of each early drop (R45). A range that loses one of two voters is excused only if all of these hold:
 
@@ -2038,5 +2041,3 @@ A leader now tells the simulator the descriptor and the store of each early drop
 - Those keys have not been seen with three voters since. The simulator looks every 20 ms, so it could miss a shorter spell.
 
 `TestEarlyDropExcusesOnlyTheKeysThatItLeftShort` has the cases. Seeds 1 to 400, with 68 early drops and 1,619 rehearsals, all pass, and so do the simulator's tests and scripts.
-| Quiet adds beneath an unanswered one | Without `AddsCommute` the oracle is as before. With it, it allows just what the guarantees now allow. That is less than one coordinator gives: a caller who saw the first transaction on another key can find its own add dated earlier. It is one more reason that spreading stays off. |
-| `lostOneOfTwo`, tied to its range | Stricter than the version that it replaces. It still excuses what 0.3 survived, which is the stated price of the early drop. |

@@ -1600,3 +1600,101 @@ The check is partial. For lack of time, 35 of the script's 64 runs were not made
 So no run here cut the power or was a scenario of overload, and no independent record of clients' requests was made. The packages for TypeScript and Python were not driven.
 
 On the same commit the suites had 4,439 passes and one failure, `TestTwinOfATableIsDamage` under the race detector. The commit "mvcc: compress every block, as before" came afterwards, and these runs do not cover it.
+
+## The twenty-third check
+
+It ran on 6f94f0e4, built without a profile, eight runs at a time on four cores each. The runs had the script's arguments, and none was repeated. All had new seeds, but for one `salvage`, which had the seed that failed in the last check.
+Of 59 runs, 58 passed. None showed a lost write or a wrong answer. Operations are the recorded ones, plus those that were replayed. A scenario with few judges its own load.
+
+| run | seed | operations | |
+| --- | --- | --- | --- |
+| `upgrade` | 653607766 | 87,997 | passed |
+| `five-power` | 983295716 | 26,616 | passed |
+| `overload` | 598869930 | 28 | **failed** |
+| `salvage` | 430024819 | 43,005 | passed |
+| `slow-syncs` | 902677070 | 28,663 | passed |
+| `copies` | 882280038 | 135,885 | passed |
+| `power` | 195959561 | 62,398 | passed |
+| `corrupt` | 137804888 | 4,038 | passed |
+| `every-fault` | 211709234 | 197,842 | passed |
+| `feed` | 975242198 | 37 | passed |
+| `second-failure` | 291544660 | 43,577 | passed |
+| `mixed` | 533904214 | 58,580 | passed |
+| `feed-copy` | 531535127 | 103,847 | passed |
+| `clean-stops` | 412394047 | 49,020 | passed |
+| `backup-partial` | 791786745 | 28 | passed |
+| `mixed-spread` | 590109229 | 44,389 | passed |
+| `restored` | 581243825 | 41,153 | passed |
+| `space` | 16086816 | 35,502 | passed |
+| `archive` | 634250533 | 127,804 | passed |
+| `bank` | 10339265 | 34,622 | passed |
+| `bank-spread` | 787732453 | 30,764 | passed |
+| `backup` | 898755800 | 37 | passed |
+| `salvage-old-disks` | 170694744 | 28 | passed |
+| `salvage-old-disk` | 150432620 | 28 | passed |
+| `bank-load-spread` | 231502334 | 37 | passed |
+| `every-fault-tls` | 204692980 | 262,557 | passed |
+| `stranded-spread` | 637143114 | 36,948 | passed |
+| `salvage-reboot` | 700557288 | 28 | passed |
+| `salvage-two-of-five` | 112425199 | 28 | passed |
+| `stranded-1` | 98587703 | 47,122 | passed |
+| `fsync` | 726656079 | 441 | passed |
+| `forgetful-reboot` | 732478356 | 21,049 | passed |
+| `salvage` | 387653076 | 42,053 | passed |
+| `reboot-in-turn` | 952362503 | 59,009 | passed |
+| `restored-spread` | 245536423 | 30,638 | passed |
+| `five-ledger` | 571647651 | 55 | passed |
+| `rolling` | 589465108 | 28 | passed |
+| `etcd-watch` | 950108498 | 112,116 | passed |
+| `bank-load` | 879406625 | 37 | passed |
+| `limited` | 79855763 | 46,771 | passed |
+| `dead-coordinators` | 631085337 | 2,171 | passed |
+| `five-mixed` | 75616356 | 53,000 | passed |
+| `salvage-two-of-three` | 569999813 | 28 | passed |
+| `salvage-two-of-five-spread` | 619823974 | 28 | passed |
+| `dead-coordinators-spread` | 243042021 | 2,175 | passed |
+| `restored-five` | 954278733 | 28,013 | passed |
+| `salvage-clock` | 543132112 | 28 | passed |
+| `salvage-twice` | 864890940 | 28 | passed |
+| `deposed` | 869868987 | 17,496 | passed |
+| `restored-odd` | 63300942 | 46,950 | passed |
+| `held-scan` | 198054995 | 96 | passed |
+| `policies` | 753373875 | 58,560 | passed |
+| `five` | 151667757 | 57,945 | passed |
+| `disk-needed` | 285899236 | 278 | passed |
+| `disputed` | 331283605 | 128 | passed |
+| `fold-one-down` | 987146887 | 49,308 | passed |
+| `dated-ids` | 521672159 | 6,901 | passed |
+| `elastic` | 889277527 | 263,605 | passed |
+| `spilled-ids` | 114032799 | 46,540 | passed |
+
+**`overload` has no verdict, as in N43.** The driver could not offer three times the peak: its lag had a p99 of 1,003 ms, where the limit is 250. With 241,253 requests a second offered, the nodes served 108% of their peak and 106% of its writes, with no wrong answer and no failover.
+
+The check is partial. Of the script's 77 runs, 6 were made only on the earlier commit below, and 13 not at all: `tangle`, `clocks`, `disk-all-full`, `kept`, `wide`, `stranded-2`, `salvage-three-of-five`, `access`, `intruder`, `forger`, `overload-etcd-crowd`, `overload-large`, `swamped`.
+So P45 was not shown to hold. The packages for TypeScript and Python were not driven, and no record of clients' requests was made apart from `seam-chaos`. No run has expiry, the feed over HTTP or `seam node may-stop` under faults.
+
+### Earlier runs
+
+These ran on b96dfcbc with the commit "chaos: make storms with forced add locks take them", up to two at a time on four crowded cores. That was before the last fixes to the log, value files, floors, farewells and expiry.
+
+| run | seed | operations | |
+| --- | --- | --- | --- |
+| `bank-spread` | 942735107 | 24,934 | passed |
+| `clean-stops` | 836015350 | 44,489 | passed |
+| `power` | 954149338 | 57,709 | passed |
+| `unmended` | 759840303 | 76,875 | passed |
+| `upgrade` | 928727953 | 80,346 | passed |
+| `disputed` | 568236311 | 128 | passed |
+| `disk-needed` | 641485911 | 278 | passed |
+| `stranded-spread` | 755524626 | 29,649 | passed |
+| `space` | 573675409 | 34,564 | passed |
+| `large-values` | 59407079 | 40,838 | passed |
+| `restored-spread` | 274257398 | 18,850 | passed |
+| `backup-partial` | 142289700 | 28 | passed |
+| `pins` | 256634224 | 49,057 | passed |
+| `undecided` | 442756328 | 1,570 | passed |
+| `alone` | 935869080 | 11,503 | passed |
+| `every-fault-spread` | 305177340 | 167,458 | passed |
+
+Four runs of `dead-coordinators` on fff382e3, with a probe that counted add locks, passed too: seeds 134203911 without spreading, and 144395459, 421938789 and 923009569 with it. A fifth passed, and its log was not kept.
+In 923009569, the only one with the smaller amounts, one dead coordinator of 300 held others up for 789 ms. The scenario reports a limit of 500 ms and does not enforce it. The cores were crowded, and the cause was not traced. In the check above, the longest with spreading was 168 ms.
