@@ -75,3 +75,21 @@ The third run waited too long to judge anything. Without it, the median write, t
 
 With one coordinator, **the peak has not risen, and may have fallen**: 66,000 to 79,000, against 79,000 and 83,000 in the old build's quiet turns. Spreading raises it by 36 to 74%, and lowers the p99 at 50,000.
 It also takes over half as much CPU again at that rate, and about doubles the longest transfer at the peak. Twelve nodes were not run.
+
+## Again with 48 million accounts
+
+    bench/job.sh full --accounts 48000000 --keep --port 20000 --duration 360s --timeline 10s -- --settle 20s
+
+This was one run on 08e7f847, meant to leave the disk room. It did not. A run on a kept ledger loads an archival backlog of its own and leaves the earlier one, and the ledger had been loaded for 360 s too. That cost about 12 GiB.
+The run with 60 million may have suffered likewise. Load with a short duration next time.
+
+| second | what happened |
+| --- | --- |
+| 0 to 60 | The median second's write p99 was 9 to 18 ms. Level 0 rose from 3 to 10. |
+| 63 to 192, from the pause on | It was 18 to 80 ms, and no request failed. |
+| 193 | A node said that its disk was nearly full, and the p99 rose to seconds. |
+| 214 | The first requests failed, before the restart at 253. |
+| 218 | A node met "no space left on device". |
+
+In all, 34,609,612 requests failed, or 17.5%. No answer was wrong, and `seam check` passed. An op cost 37.5 µs, the disk took 356 to 474 MB/s until it filled, and the nodes ended with 25.0 to 26.0 GiB.
+The processors waited 281 s for the host, so the latencies judge nothing. But here the full disk, and not the restart, began the failures. Six minutes with room have still not been measured.
