@@ -5,6 +5,8 @@
 #
 # PLAN is job, scaleout or storm. Each is sized by the number of servers.
 #
+# On every machine:
+#   sample               record what it and its servers do from now on, in LOGS/samples.gz
 # On each server's machine:
 #   bare                 start the floor's servers, which have no Seam in them
 #   serve [FLAGS]        start the servers that are not running, with more flags for "seam start"
@@ -75,6 +77,7 @@ ticks() {
 
 mkdir -p "$LOGS"
 case $step in
+sample) addresses 1 | awk -F: -v host="${HOST:-}" '$1 == host' | xargs "$BIN/probe" sample >"$LOGS/samples.gz" 2>"$LOGS/sample.log" & ;;
 bare) # Each three machines in a row replicate to each other, and any that are left over to the first.
 	for at in "${!hosts[@]}"; do [[ ${hosts[at]} != "$HOST" ]] || break; done
 	mkdir -p "$STORES"

@@ -1,11 +1,12 @@
-// Probe takes two measurements for docs/scale.md that the seam program does not.
+// Probe takes measurements for docs/scale.md that the seam program does not.
 //
 //	probe bare ADDR LOG FOLLOWER...      be a server that only replicates and syncs, with no Seam in it
 //	probe floor RATE DURATION ADDR...    load such servers, and print the latencies
 //	probe pool FILE...                   sum up what floor printed on many machines
 //	probe spread ADDR...                 time a split and a merge until every node of an insecure cluster knows
+//	probe sample [HTTP-ADDR...]          print this machine's counters and its servers' metrics, until killed
 //
-// If SEAM_CERTS names a folder made by "seam certs", bare and floor use TLS.
+// If SEAM_CERTS names a folder made by "seam certs", bare, floor and sample use TLS.
 package main
 
 import (
@@ -43,8 +44,10 @@ func run(args []string) error {
 		return pool(args[1:])
 	case len(args) >= 2 && args[0] == "spread":
 		return spread(args[1:])
+	case len(args) >= 1 && args[0] == "sample":
+		return takeSamples(args[1:])
 	}
-	return errors.New("usage: bare ADDR LOG FOLLOWER... | floor RATE DURATION ADDR... | pool FILE... | spread ADDR [ADDR...]")
+	return errors.New("usage: bare ADDR LOG FOLLOWER... | floor RATE DURATION ADDR... | pool FILE... | spread ADDR [ADDR...] | sample [HTTP-ADDR...]")
 }
 
 // bareTLS returns the configuration for both ends of a connection, or nil. They share the nodes' certificate.
