@@ -185,6 +185,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
 | [scale](runs/scale.md) | What broke at 300 servers, and at 1,000? |
+| [where-the-time-goes-in-a-fleet](runs/where-the-time-goes-in-a-fleet.md) | On 306 servers, what are the machines doing, and how far is that from their limit? |
 | [fleet-again](runs/fleet-again.md) | What did the fleet measure on the final code? |
 | [fleet](runs/fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |
 | [promise-checks](runs/promise-checks.md) | What did each check of the promises from outside find? |

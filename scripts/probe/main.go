@@ -5,6 +5,7 @@
 //	probe pool FILE...                   sum up what floor printed on many machines
 //	probe spread ADDR...                 time a split and a merge until every node of an insecure cluster knows
 //	probe sample [HTTP-ADDR...]          print this machine's counters and its servers' metrics, until killed
+//	probe account FROM TO FILE...        sum up what sample printed on many machines, between two Unix times
 //
 // If SEAM_CERTS names a folder made by "seam certs", bare, floor and sample use TLS.
 package main
@@ -46,8 +47,15 @@ func run(args []string) error {
 		return spread(args[1:])
 	case len(args) >= 1 && args[0] == "sample":
 		return takeSamples(args[1:])
+	case len(args) >= 4 && args[0] == "account":
+		from, fromErr := strconv.ParseFloat(args[1], 64)
+		to, err := strconv.ParseFloat(args[2], 64)
+		if err != nil || fromErr != nil || to <= from {
+			return errors.New("account needs two Unix times, and the earlier first")
+		}
+		return printAccount(from, to, args[3:])
 	}
-	return errors.New("usage: bare ADDR LOG FOLLOWER... | floor RATE DURATION ADDR... | pool FILE... | spread ADDR [ADDR...] | sample [HTTP-ADDR...]")
+	return errors.New("usage: bare ADDR LOG FOLLOWER... | floor RATE DURATION ADDR... | pool FILE... | spread ADDR [ADDR...] | sample [HTTP-ADDR...] | account FROM TO FILE...")
 }
 
 // bareTLS returns the configuration for both ends of a connection, or nil. They share the nodes' certificate.
