@@ -55,7 +55,7 @@ func run(args []string) error {
 		}
 		return printAccount(from, to, args[3:])
 	}
-	return errors.New("usage: bare ADDR LOG FOLLOWER... | floor RATE DURATION ADDR... | pool FILE... | spread ADDR [ADDR...] | sample [HTTP-ADDR...] | account FROM TO FILE...")
+	return errors.New("usage: bare ADDR LOG FOLLOWER... | floor RATE DURATION ADDR... | pool FILE... | spread ADDR [ADDR...] | account FROM TO FILE... | sample [HTTP-ADDR...]")
 }
 
 // bareTLS returns the configuration for both ends of a connection, or nil. They share the nodes' certificate.
