@@ -1,6 +1,9 @@
 package seampb
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // To returns a place's job, or nil.
 func (all *BackupJobs) To(place string) *BackupJob {
@@ -57,4 +60,43 @@ func (j *BackupJob) Covered() int64 {
 // Rounds returns those that are under way.
 func (j *BackupJob) Rounds() []*BackupRound {
 	return slices.DeleteFunc([]*BackupRound{j.Full, j.Changes}, func(r *BackupRound) bool { return r == nil })
+}
+
+// guardPrefix makes a place's name into one that an earlier release refuses. That would ignore the recipients, and write clear text.
+const guardPrefix = "age:"
+
+// Guard returns the name by which a request that has e names its place.
+func (e *Encryption) Guard(place string) string {
+	if e == nil {
+		return place
+	}
+	return guardPrefix + place
+}
+
+// Unguard undoes Guard.
+func (e *Encryption) Unguard(name string) string {
+	if e == nil {
+		return name
+	}
+	return strings.TrimPrefix(name, guardPrefix)
+}
+
+// RecipientBytes is the length of all the recipients.
+func (e *Encryption) RecipientBytes() (n int) {
+	for _, r := range e.GetRecipients() {
+		n += len(r)
+	}
+	return n
+}
+
+// WithoutKeys returns jobs as they may leave the nodes.
+func WithoutKeys(jobs []*BackupJob) []*BackupJob {
+	jobs = slices.Clone(jobs)
+	for i, j := range jobs {
+		if j.Encryption != nil {
+			jobs[i] = j.CloneVT()
+			jobs[i].Encryption.WritersKey = ""
+		}
+	}
+	return jobs
 }

@@ -33,7 +33,9 @@ type StartBackupRequest struct {
 	Follow bool  `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
 	Pin    int64 `protobuf:"varint,4,opt,name=pin,proto3" json:"pin,omitempty"`
 	// Write a full backup, even if the changes would do.
-	Full          bool `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
+	// Only its recipients count, and replace the job's. With it, to begins with "age:".
+	Encryption    *Encryption `protobuf:"bytes,6,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *StartBackupRequest) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *StartBackupRequest) GetEncryption() *Encryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return nil
 }
 
 type ListBackupsRequest struct {
@@ -195,13 +204,16 @@ var File_api_seampb_backups_proto protoreflect.FileDescriptor
 
 const file_api_seampb_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/backups.proto\x12\aseam.v1\x1a\x1fapi/seampb/system_records.proto\"x\n" +
+	"\x18api/seampb/backups.proto\x12\aseam.v1\x1a\x1fapi/seampb/system_records.proto\"\xad\x01\n" +
 	"\x12StartBackupRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12\x10\n" +
 	"\x03pin\x18\x04 \x01(\x03R\x03pin\x12\x12\n" +
-	"\x04full\x18\x05 \x01(\bR\x04full\"\x14\n" +
+	"\x04full\x18\x05 \x01(\bR\x04full\x123\n" +
+	"\n" +
+	"encryption\x18\x06 \x01(\v2\x13.seam.v1.EncryptionR\n" +
+	"encryption\"\x14\n" +
 	"\x12ListBackupsRequest\"9\n" +
 	"\x11StopBackupRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x0e\n" +
@@ -229,20 +241,22 @@ var file_api_seampb_backups_proto_goTypes = []any{
 	(*StartBackupRequest)(nil), // 0: seam.v1.StartBackupRequest
 	(*ListBackupsRequest)(nil), // 1: seam.v1.ListBackupsRequest
 	(*StopBackupRequest)(nil),  // 2: seam.v1.StopBackupRequest
-	(*BackupJobs)(nil),         // 3: seam.v1.BackupJobs
+	(*Encryption)(nil),         // 3: seam.v1.Encryption
+	(*BackupJobs)(nil),         // 4: seam.v1.BackupJobs
 }
 var file_api_seampb_backups_proto_depIdxs = []int32{
-	0, // 0: seam.v1.Backups.StartBackup:input_type -> seam.v1.StartBackupRequest
-	1, // 1: seam.v1.Backups.ListBackups:input_type -> seam.v1.ListBackupsRequest
-	2, // 2: seam.v1.Backups.StopBackup:input_type -> seam.v1.StopBackupRequest
-	3, // 3: seam.v1.Backups.StartBackup:output_type -> seam.v1.BackupJobs
-	3, // 4: seam.v1.Backups.ListBackups:output_type -> seam.v1.BackupJobs
-	3, // 5: seam.v1.Backups.StopBackup:output_type -> seam.v1.BackupJobs
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: seam.v1.StartBackupRequest.encryption:type_name -> seam.v1.Encryption
+	0, // 1: seam.v1.Backups.StartBackup:input_type -> seam.v1.StartBackupRequest
+	1, // 2: seam.v1.Backups.ListBackups:input_type -> seam.v1.ListBackupsRequest
+	2, // 3: seam.v1.Backups.StopBackup:input_type -> seam.v1.StopBackupRequest
+	4, // 4: seam.v1.Backups.StartBackup:output_type -> seam.v1.BackupJobs
+	4, // 5: seam.v1.Backups.ListBackups:output_type -> seam.v1.BackupJobs
+	4, // 6: seam.v1.Backups.StopBackup:output_type -> seam.v1.BackupJobs
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_backups_proto_init() }

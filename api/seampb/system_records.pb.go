@@ -689,8 +689,10 @@ type BackupJob struct {
 	Unchanged int64 `protobuf:"fixed64,23,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// Unless it is 0, partial manifests lead from since to here. The keys that they lack are within those of lacking, which has only bounds.
 	// Both need cluster version 4.
-	Ahead         int64     `protobuf:"fixed64,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
-	Lacking       []*Cursor `protobuf:"bytes,25,rep,name=lacking,proto3" json:"lacking,omitempty"`
+	Ahead   int64     `protobuf:"fixed64,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Lacking []*Cursor `protobuf:"bytes,25,rep,name=lacking,proto3" json:"lacking,omitempty"`
+	// Set if its files are encrypted, which needs cluster version 4. An idle job may have forgotten its recipients.
+	Encryption    *Encryption `protobuf:"bytes,40,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +902,68 @@ func (x *BackupJob) GetLacking() []*Cursor {
 	return nil
 }
 
+func (x *BackupJob) GetEncryption() *Encryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return nil
+}
+
+// Encryption says how the files of a place are written.
+type Encryption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As age spells them, in order.
+	Recipients []string `protobuf:"bytes,1,rep,name=recipients,proto3" json:"recipients,omitempty"`
+	// An age identity that opens their indexes and manifests, so that a writer can go on from them. It opens no data, and is in no file of the place.
+	WritersKey    string `protobuf:"bytes,2,opt,name=writers_key,json=writersKey,proto3" json:"writers_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Encryption) Reset() {
+	*x = Encryption{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Encryption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Encryption) ProtoMessage() {}
+
+func (x *Encryption) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Encryption.ProtoReflect.Descriptor instead.
+func (*Encryption) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Encryption) GetRecipients() []string {
+	if x != nil {
+		return x.Recipients
+	}
+	return nil
+}
+
+func (x *Encryption) GetWritersKey() string {
+	if x != nil {
+		return x.WritersKey
+	}
+	return ""
+}
+
 // BackupRound is a manifest that is being written.
 type BackupRound struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -914,7 +978,7 @@ type BackupRound struct {
 
 func (x *BackupRound) Reset() {
 	*x = BackupRound{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +990,7 @@ func (x *BackupRound) String() string {
 func (*BackupRound) ProtoMessage() {}
 
 func (x *BackupRound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1003,7 @@ func (x *BackupRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRound.ProtoReflect.Descriptor instead.
 func (*BackupRound) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupRound) GetTimestamp() int64 {
@@ -988,7 +1052,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1064,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1077,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -1069,7 +1133,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1145,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1158,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Actor) GetName() string {
@@ -1123,7 +1187,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1199,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1212,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -1188,7 +1252,7 @@ type SystemStatus struct {
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1264,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1277,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -1273,7 +1337,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1349,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1404,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1416,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1501,7 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\n" +
 	"BackupJobs\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\tR\astarted\"\xd0\x05\n" +
+	"\astarted\x18\x02 \x01(\tR\astarted\"\x85\x06\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
@@ -1470,7 +1534,17 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x06failed\x18\x16 \x01(\bR\x06failed\x12\x1c\n" +
 	"\tunchanged\x18\x17 \x01(\x10R\tunchanged\x12\x14\n" +
 	"\x05ahead\x18\x18 \x01(\x10R\x05ahead\x12)\n" +
-	"\alacking\x18\x19 \x03(\v2\x0f.seam.v1.CursorR\alacking\"k\n" +
+	"\alacking\x18\x19 \x03(\v2\x0f.seam.v1.CursorR\alacking\x123\n" +
+	"\n" +
+	"encryption\x18( \x01(\v2\x13.seam.v1.EncryptionR\n" +
+	"encryption\"M\n" +
+	"\n" +
+	"Encryption\x12\x1e\n" +
+	"\n" +
+	"recipients\x18\x01 \x03(\tR\n" +
+	"recipients\x12\x1f\n" +
+	"\vwriters_key\x18\x02 \x01(\tR\n" +
+	"writersKey\"k\n" +
 	"\vBackupRound\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\rR\x04done\x12\x14\n" +
@@ -1512,7 +1586,7 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 	return file_api_seampb_system_records_proto_rawDescData
 }
 
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_seampb_system_records_proto_goTypes = []any{
 	(*SystemRecord)(nil),      // 0: seam.v1.SystemRecord
 	(*SystemOp)(nil),          // 1: seam.v1.SystemOp
@@ -1525,34 +1599,36 @@ var file_api_seampb_system_records_proto_goTypes = []any{
 	(*Pin)(nil),               // 8: seam.v1.Pin
 	(*BackupJobs)(nil),        // 9: seam.v1.BackupJobs
 	(*BackupJob)(nil),         // 10: seam.v1.BackupJob
-	(*BackupRound)(nil),       // 11: seam.v1.BackupRound
-	(*AuditEntry)(nil),        // 12: seam.v1.AuditEntry
-	(*Actor)(nil),             // 13: seam.v1.Actor
-	(*SpanDelete)(nil),        // 14: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 15: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 16: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 17: seam.v1.SystemUpdate.Trim
+	(*Encryption)(nil),        // 11: seam.v1.Encryption
+	(*BackupRound)(nil),       // 12: seam.v1.BackupRound
+	(*AuditEntry)(nil),        // 13: seam.v1.AuditEntry
+	(*Actor)(nil),             // 14: seam.v1.Actor
+	(*SpanDelete)(nil),        // 15: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 16: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 17: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 18: seam.v1.SystemUpdate.Trim
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
 	2,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	16, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	17, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	17, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	18, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
 	5,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
 	8,  // 4: seam.v1.Pins.pins:type_name -> seam.v1.Pin
 	7,  // 5: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
 	10, // 6: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
-	11, // 7: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
-	11, // 8: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
+	12, // 7: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
+	12, // 8: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
 	7,  // 9: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
-	8,  // 10: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	10, // 11: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
-	5,  // 12: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	7,  // 13: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 10: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
+	8,  // 11: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	10, // 12: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	5,  // 13: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	7,  // 14: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -1560,14 +1636,14 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,12 +38,20 @@ func prefixOf(cmd *cobra.Command) ([]byte, error) {
 	return prefix, err
 }
 
-// placeOf opens the place that a flag names.
+// placeOf opens the place that a flag names, with the command's recipients or identities.
 func placeOf(cmd *cobra.Command, flag string) (name string, _ backup.Bucket, err error) {
 	if name, err = place.Parse(cmd.Flag(flag).Value.String()); err != nil {
 		return "", nil, invalid(fmt.Errorf("--%s: %w", flag, err))
 	}
-	bucket, err := place.Open(name)
+	encryption, err := encryptionOf(cmd)
+	identities, errIdentities := identitiesOf(cmd)
+	if err := errors.Join(err, errIdentities); err != nil {
+		return "", nil, err
+	}
+	bucket, err := place.OpenWith(name, identities)
+	if err == nil {
+		bucket, err = backup.EncryptingToReadBack(bucket, encryption)
+	}
 	return name, bucket, err
 }
 
@@ -81,6 +89,7 @@ prefixes. "seam archive cat" reads it. See docs/archive.md.`,
 		return s.printApplied(archiveJSON{to, result.Keys, stamp(result.Timestamp)}, "Archived %s.", plural(result.Keys, "key"))
 	})
 	cmd.Flags().String("prefix", "", "archive the keys that begin with this `TEXT`")
+	addEncryptTo(cmd)
 	cmd.Flags().String("to", "", "the `DIR` for the files, or s3://BUCKET/PREFIX")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("prefix"), cmd.MarkFlagRequired("to"), cmd.MarkFlagDirname("to")))
 	cmd.AddCommand(newArchiveCat())
@@ -115,6 +124,7 @@ line for each time, oldest first.`,
 		return out.Flush()
 	})
 	cmd.Flags().String("prefix", "", "print only the keys that begin with this `TEXT`")
+	addIdentity(cmd)
 	cmd.Flags().String("from", "", "the `DIR` with the files, or s3://BUCKET/PREFIX")
 	cmd.Flags().Bool("escaped", false, `read \xNN in --prefix as a byte`)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagDirname("from")))

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
@@ -41,10 +43,14 @@ type backupJSON struct {
 	UnchangedThrough stamp `json:"unchanged_through,omitempty"`
 	// PartialThrough is a later time up to which it has the ranges that answer.
 	PartialThrough stamp `json:"partial_through,omitempty"`
+	// Recipients are those to which its new files are encrypted.
+	Encrypted  bool     `json:"encrypted"`
+	Recipients []string `json:"recipients,omitempty"`
 }
 
 func describeBackup(j *seampb.BackupJob) backupJSON {
-	b := backupJSON{j.To, stamp(j.Latest), j.LatestBytes, j.Latest != 0 && j.Latest == j.LatestFull, j.Follow, j.Active(), "", j.Error, 0, stamp(j.Ahead)}
+	b := backupJSON{j.To, stamp(j.Latest), j.LatestBytes, j.Latest != 0 && j.Latest == j.LatestFull, j.Follow, j.Active(), "", j.Error, 0, stamp(j.Ahead),
+		j.Encryption != nil, j.Encryption.GetRecipients()}
 	if j.Covered() > j.Latest {
 		b.UnchangedThrough = stamp(j.Covered())
 	}
@@ -77,8 +83,9 @@ func newBackup() *cobra.Command {
 		req    seampb.StartBackupRequest
 		pin    time.Duration
 		detach bool
+		cmd    *cobra.Command
 	)
-	cmd := clientCommand(&cobra.Command{
+	cmd = clientCommand(&cobra.Command{
 		Use:   "backup",
 		Short: "Back up a running cluster to a folder or to S3",
 		Long: `Back up a running cluster, as it was at one timestamp, with its request IDs and settings.
@@ -93,11 +100,15 @@ until "seam backup stop". See docs/backup.md.`,
 		if req.To, err = place.Parse(req.To); err != nil {
 			return invalid(fmt.Errorf("--to: %w", err))
 		}
+		if req.Encryption, err = encryptionOf(cmd); err != nil {
+			return err
+		}
 		req.Nonce, req.Pin, req.Full = nonce(), int64(pin), req.Full || pin == 0 && !req.Follow
 		return s.backup(ctx, &req, detach)
 	})
 	f := cmd.Flags()
 	f.StringVar(&req.To, "to", "", "the `DIR` for the files, or s3://BUCKET/PREFIX")
+	addEncryptTo(cmd)
 	f.DurationVar(&pin, "pin", defaultBackupPin, "how long to keep history, so that the next backup need copy only changes; deletes free no space meanwhile; with 0 each backup is full")
 	// --follow bounds what a disaster loses to seconds. It is off by default, as it writes files until it is stopped. Give it in production.
 	// --full lets older files be pruned, and is off as it copies everything. --detach is for scripts (journal/decisions/backups.md).
@@ -116,19 +127,23 @@ func (s *session) backup(ctx context.Context, req *seampb.StartBackupRequest, de
 	}
 	defer nodes.Close()
 	var jobs *seampb.BackupJobs
+	guarded := req.CloneVT()
+	guarded.To = req.Encryption.Guard(req.To)
 	for began := time.Now(); ; {
-		jobs, err = admin.Backups(ctx, nodes, seampb.BackupsClient.StartBackup, req)
+		jobs, err = admin.Backups(ctx, nodes, seampb.BackupsClient.StartBackup, guarded)
 		if !admin.MayPass(err) || time.Since(began) > requestTimeout || !sleep.For(ctx, watchEvery) {
 			break
 		}
 	}
-	if err != nil {
+	if req.Encryption != nil && admin.Code(err) == codes.InvalidArgument && strings.Contains(err.Error(), "absolute path") {
+		return errors.New(`a node of an earlier release cannot encrypt, so upgrade every node, and run "seam upgrade"`)
+	} else if err != nil {
 		return withExitCode(err)
 	}
 	req.To = cmp.Or(jobs.Started, req.To)
 	asked, w := jobs.To(req.To), backupWatch{session: s, nodes: nodes, to: req.To, steps: s.steps()}
 	j, err := w.until(ctx, func(j *seampb.BackupJob) bool {
-		return j.Latest >= asked.GetWanted() && (!req.Full || j.LatestFull >= asked.GetWantedFull())
+		return j.Latest >= asked.GetWanted() && (!req.Full && req.Encryption == nil || j.LatestFull >= asked.GetWantedFull())
 	})
 	if err == nil && req.Pin > 0 && j.Pin == 0 {
 		fmt.Fprintf(s.err, "warning: this backup leaves no pin, as %d other places have one, so the next may be full\n", system.MaxBackups)
@@ -154,6 +169,9 @@ func (s *session) printBackup(j *seampb.BackupJob) error {
 		what = "everything"
 	}
 	text := fmt.Sprintf("Backed up %s (%s), through %d (%s).", what, humanize.IBytes(uint64(b.Bytes)), j.Latest, clockTime(j.Latest))
+	if b.Encrypted {
+		text += fmt.Sprintf(" It is encrypted to %s.", plural(len(b.Recipients), "recipient"))
+	}
 	if !j.Follow && j.Pin > 0 {
 		text += fmt.Sprintf("\nHistory is pinned until %s, so that another backup to this place need copy only changes.", clockTime(j.Progressed+j.Pin))
 	}

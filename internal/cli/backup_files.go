@@ -34,9 +34,13 @@ func placeCommand(cmd *cobra.Command, run func(context.Context, *session, backup
 		if err != nil {
 			return invalid(err)
 		}
+		identities, err := identitiesOf(cmd)
+		if err != nil {
+			return err
+		}
 		var timeline backup.Timeline
 		var broken *backup.Break
-		bucket, err := place.Open(name)
+		bucket, err := place.OpenWith(name, identities)
 		if err == nil {
 			timeline, broken, err = backup.ReadTimelineAndBreak(ctx, bucket)
 		}
@@ -95,7 +99,7 @@ func newBackupList() *cobra.Command {
 }
 
 func newBackupVerify() *cobra.Command {
-	return placeCommand(&cobra.Command{
+	cmd := placeCommand(&cobra.Command{
 		Use:   "verify PLACE",
 		Short: "Check every byte of a place's backups",
 	}, func(ctx context.Context, s *session, bucket backup.Bucket, _ backup.Timeline) error {
@@ -107,6 +111,8 @@ func newBackupVerify() *cobra.Command {
 		result := map[string]any{"ok": true, "manifests": len(timeline), "timestamp": stamp(timeline.Latest().Timestamp)}
 		return s.print(result, "Checked %s, with all their data. Nothing is damaged or missing.", plural(len(timeline), "manifest"))
 	})
+	addIdentity(cmd)
+	return cmd
 }
 
 // pruneClock is the time from which a prune counts back. The backups vouch for it, so one wrong clock costs a minute of them at most.

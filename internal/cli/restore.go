@@ -41,6 +41,7 @@ type openJSON struct {
 type restoreOptions struct {
 	at, deletedFrom     moment
 	oldIsGone, pastFork bool
+	identities          []string
 }
 
 func newRestore() *cobra.Command {
@@ -71,6 +72,9 @@ See docs/backup.md.`,
 		if err != nil {
 			return invalid(fmt.Errorf("--from: %w", err))
 		}
+		if o.identities, err = identitiesOf(cmd); err != nil {
+			return err
+		}
 		f := cmd.Flags()
 		for _, name := range []string{"as", "deleted-from"} {
 			if !f.Changed("prefix") && f.Changed(name) {
@@ -93,6 +97,7 @@ See docs/backup.md.`,
 	})
 	f := cmd.Flags()
 	f.StringVar(&from, "from", "", "the `DIR` with the files, or s3://BUCKET/PREFIX")
+	addIdentity(cmd)
 	f.Var(&o.at, "at", "the time to restore, if not the latest: a timestamp, a time ago such as -10m, or an RFC 3339 time")
 	f.StringVar(&prefix, "prefix", "", "restore only the absent keys that begin with `P`, into a live cluster")
 	f.StringVar(&as, "as", "", "put `Q` in the place of that prefix, to compare old and new")
@@ -172,7 +177,7 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	var image *backup.Image
 	var count *backup.Count
 	var reach backup.Reach
-	bucket, err := place.Open(from)
+	bucket, err := place.OpenWith(from, o.identities)
 	if err == nil {
 		reach, err = backup.ReadReach(ctx, bucket, at)
 	}
@@ -246,7 +251,7 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, o 
 		return err
 	}
 	send := toLeaders(c)
-	loaders, err := s.admin.FindLoaders(ctx, from, at)
+	loaders, err := s.admin.FindLoaders(ctx, from, at, o.identities...)
 	if err != nil {
 		return err
 	} else if err := cmp.Or(checkTimeAgo(c, o.at, loaders.Reached), o.checkFork(backup.Fork(loaders.Fork))); err != nil {

@@ -39,10 +39,16 @@ See docs/salvage.md.`,
 		if err != nil {
 			return invalid(fmt.Errorf("--to: %w", err))
 		}
+		encryption, err := encryptionOf(cmd)
+		identities, errIdentities := identitiesOf(cmd)
+		if err := errors.Join(err, errIdentities); err != nil {
+			return err
+		}
 		run, err := s.admin.FindSurvivors(ctx, to)
 		if err != nil {
 			return err
 		}
+		run.Encryption, run.Identities = encryption, identities
 		if earlier, err := run.Probe(ctx); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		} else if earlier != nil {
@@ -55,6 +61,7 @@ See docs/salvage.md.`,
 			if run, err = s.admin.FindSurvivors(ctx, to); err != nil { // the answer may have taken long
 				return err
 			}
+			run.Encryption = encryption
 		}
 		if err := run.CheckPlan(ctx); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
@@ -66,6 +73,8 @@ See docs/salvage.md.`,
 		return s.printSalvage(report, to)
 	})
 	cmd.Flags().StringVar(&to, "to", "", "the `DIR` for the files, which every node must see at this path, or s3://BUCKET/PREFIX")
+	addEncryptTo(cmd)
+	addIdentity(cmd)
 	cmd.Flags().BoolVar(&yes, "yes", false, "end the cluster without asking")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("to"), cmd.MarkFlagDirname("to")))
 	return cmd

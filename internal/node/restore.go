@@ -59,6 +59,9 @@ func (s *restoreService) loader(req *restore.Request) (foundImage, error) {
 	run := new(restoreRun)
 	run.find = sync.OnceValues(func() (l foundImage, _ error) {
 		bucket, err := run.place.Open(req.From)
+		if err == nil {
+			bucket, err = backup.WithIdentities(bucket, req.Identities)
+		}
 		if err != nil {
 			return l, err
 		}

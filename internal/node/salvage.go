@@ -91,7 +91,7 @@ func addEvidence(v *salvage.Survivor, e membership.Evidence) {
 }
 
 func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*salvage.ProbeResponse, error) {
-	bucket, err := place.Open(req.To)
+	bucket, err := place.OpenEncrypting(req.To, req.Encryption)
 	if err != nil {
 		return nil, err
 	}
@@ -101,12 +101,18 @@ func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*
 		if err := bucket.Create(ctx, name, func(w io.Writer) error { _, err := io.WriteString(w, s.n.addr); return err }); err != nil {
 			return nil, fmt.Errorf("the node cannot write to %s: %w", req.To, err)
 		}
-		if resp.Manifest, err = backup.ReadManifest(ctx, bucket); err == nil {
+		reader, err := backup.WithIdentities(bucket, req.Identities)
+		if err != nil {
+			return nil, err
+		} else if resp.Manifest, err = backup.ReadManifest(ctx, reader); err == nil {
 			resp.Manifest.Spans = nil
+			return resp, nil
+		} else if errors.Is(err, backup.ErrLocked) {
+			return nil, errors.New("the place holds a finished salvage or a backup, which is encrypted: restore that, choose another folder, or give its --identity to see its report")
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		return resp, nil
+		return resp, backup.CheckKind(ctx, bucket)
 	case salvage.ProbeRequest_READ:
 		if _, err := bucket.Size(ctx, name); err != nil {
 			return nil, fmt.Errorf("the node does not see what another has written to %s, so they do not share it: %w", req.To, err)
@@ -172,7 +178,10 @@ func (s salvageService) Examine(stream salvageStream) error {
 
 func (s salvageService) Export(stream salvageStream) error {
 	return s.read(stream, func(d salvage.Disk, ctx context.Context, req *salvage.Request) (*salvage.Response, error) {
-		bucket, err := place.Open(req.To)
+		bucket, err := place.OpenEncrypting(req.To, req.Encryption)
+		if err == nil {
+			err = backup.ClaimKind(ctx, bucket)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -202,7 +211,7 @@ func (s salvageService) read(stream salvageStream, read func(salvage.Disk, conte
 func (salvageService) Finish(stream salvageStream) error {
 	req := new(salvage.FinishRequest)
 	return answer(stream, req, func(ctx context.Context) (*salvage.Response, error) {
-		bucket, err := place.Open(req.To)
+		bucket, err := place.OpenEncrypting(req.To, req.Encryption)
 		if err != nil {
 			return nil, err
 		}

@@ -86,7 +86,7 @@ func (n *Node) systemStatus() *seampb.SystemStatus {
 		return nil
 	}
 	c := in.store.System()
-	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Cursors: c.Cursors, Backups: c.Backups, Stale: n.system.PollFailed() && in.store.SystemStale()}
+	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Cursors: c.Cursors, Backups: seampb.WithoutKeys(c.Backups), Stale: n.system.PollFailed() && in.store.SystemStale()}
 }
 
 // sureTime is the cluster's clock, or 0 while the node is unsure of it.

@@ -102,7 +102,7 @@ func (d Disk) stuck(s *Source, at *Stuck) (*Response, error) {
 
 // Export writes the parts to a file. The request fixes its name and all that it holds, so one that is there already is kept.
 func (d Disk) Export(ctx context.Context, req *Request, to backup.Bucket) (*Response, error) {
-	asked, err := proto.Marshal(&Request{Store: req.Store, Incarnation: req.Incarnation, Parts: req.Parts})
+	asked, err := proto.Marshal(&Request{Store: req.Store, Incarnation: req.Incarnation, Parts: req.Parts, Encryption: req.Encryption}) // whose random key lets no name confirm a guess
 	if err != nil {
 		return nil, err
 	}

@@ -275,7 +275,10 @@ type ProbeRequest struct {
 	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
 	Step  ProbeRequest_Step      `protobuf:"varint,2,opt,name=step,proto3,enum=seam.salvage.v1.ProbeRequest_Step" json:"step,omitempty"`
 	// Names an empty file.
-	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// With this, here and in the other requests, to begins with "age:". The identities open the manifest that is there already.
+	Encryption    *seampb.Encryption `protobuf:"bytes,4,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	Identities    []string           `protobuf:"bytes,5,rep,name=identities,proto3" json:"identities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +332,20 @@ func (x *ProbeRequest) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *ProbeRequest) GetEncryption() *seampb.Encryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return nil
+}
+
+func (x *ProbeRequest) GetIdentities() []string {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
 }
 
 type ProbeResponse struct {
@@ -576,8 +593,9 @@ type Request struct {
 	// The entries of the parts' loans.
 	Lent []*Lent `protobuf:"bytes,6,rep,name=lent,proto3" json:"lent,omitempty"`
 	// Examine, in place of parts: describe the log's stretches, or send the first entries of a loan.
-	Outline       bool  `protobuf:"varint,7,opt,name=outline,proto3" json:"outline,omitempty"`
-	Wanted        *Loan `protobuf:"bytes,8,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Outline       bool               `protobuf:"varint,7,opt,name=outline,proto3" json:"outline,omitempty"`
+	Wanted        *Loan              `protobuf:"bytes,8,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Encryption    *seampb.Encryption `protobuf:"bytes,9,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +682,13 @@ func (x *Request) GetOutline() bool {
 func (x *Request) GetWanted() *Loan {
 	if x != nil {
 		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Request) GetEncryption() *seampb.Encryption {
+	if x != nil {
+		return x.Encryption
 	}
 	return nil
 }
@@ -883,8 +908,9 @@ type FinishRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
 	// It lacks the spans that these files have.
-	Manifest      *backup.Manifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Files         []string         `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	Manifest      *backup.Manifest   `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Files         []string           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	Encryption    *seampb.Encryption `protobuf:"bytes,4,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +962,13 @@ func (x *FinishRequest) GetManifest() *backup.Manifest {
 func (x *FinishRequest) GetFiles() []string {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *FinishRequest) GetEncryption() *seampb.Encryption {
+	if x != nil {
+		return x.Encryption
 	}
 	return nil
 }
@@ -1004,7 +1037,7 @@ var File_internal_kv_salvage_service_proto protoreflect.FileDescriptor
 
 const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
-	"!internal/kv/salvage/service.proto\x12\x0fseam.salvage.v1\x1a\x16api/seampb/steps.proto\x1a!internal/kv/salvage/salvage.proto\x1a$internal/storage/backup/backup.proto\"\x1b\n" +
+	"!internal/kv/salvage/service.proto\x12\x0fseam.salvage.v1\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a!internal/kv/salvage/salvage.proto\x1a$internal/storage/backup/backup.proto\"\x1b\n" +
 	"\x05Piece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x11\n" +
 	"\x0fDescribeRequest\"\xeb\x02\n" +
@@ -1020,11 +1053,17 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\x05aside\x18\t \x03(\tR\x05aside\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xea\x01\n" +
 	"\fProbeRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x126\n" +
 	"\x04step\x18\x02 \x01(\x0e2\".seam.salvage.v1.ProbeRequest.StepR\x04step\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"'\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x123\n" +
+	"\n" +
+	"encryption\x18\x04 \x01(\v2\x13.seam.v1.EncryptionR\n" +
+	"encryption\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x05 \x03(\tR\n" +
+	"identities\"'\n" +
 	"\x04Step\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\n" +
@@ -1045,7 +1084,7 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
 	"EndRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\"\r\n" +
-	"\vEndResponse\"\xa0\x02\n" +
+	"\vEndResponse\"\xd5\x02\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
@@ -1054,7 +1093,10 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12)\n" +
 	"\x04lent\x18\x06 \x03(\v2\x15.seam.salvage.v1.LentR\x04lent\x12\x18\n" +
 	"\aoutline\x18\a \x01(\bR\aoutline\x12-\n" +
-	"\x06wanted\x18\b \x01(\v2\x15.seam.salvage.v1.LoanR\x06wanted\"c\n" +
+	"\x06wanted\x18\b \x01(\v2\x15.seam.salvage.v1.LoanR\x06wanted\x123\n" +
+	"\n" +
+	"encryption\x18\t \x01(\v2\x13.seam.v1.EncryptionR\n" +
+	"encryption\"c\n" +
 	"\x04Lent\x12)\n" +
 	"\x04loan\x18\x01 \x01(\v2\x15.seam.salvage.v1.LoanR\x04loan\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\xb1\x01\n" +
@@ -1071,11 +1113,14 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"unreadable\x18\x03 \x03(\v2\x17.seam.salvage.v1.SourceR\n" +
 	"unreadable\x126\n" +
 	"\tstretches\x18\x04 \x03(\v2\x18.seam.salvage.v1.StretchR\tstretches\x120\n" +
-	"\aentries\x18\x05 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"k\n" +
+	"\aentries\x18\x05 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\xa0\x01\n" +
 	"\rFinishRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x124\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12\x14\n" +
-	"\x05files\x18\x03 \x03(\tR\x05files2\xe8\x03\n" +
+	"\x05files\x18\x03 \x03(\tR\x05files\x123\n" +
+	"\n" +
+	"encryption\x18\x04 \x01(\v2\x13.seam.v1.EncryptionR\n" +
+	"encryption2\xe8\x03\n" +
 	"\aSalvage\x12J\n" +
 	"\bDescribe\x12 .seam.salvage.v1.DescribeRequest\x1a\x1c.seam.salvage.v1.Description\x12F\n" +
 	"\x05Probe\x12\x1d.seam.salvage.v1.ProbeRequest\x1a\x1e.seam.salvage.v1.ProbeResponse\x12I\n" +
@@ -1118,52 +1163,56 @@ var file_internal_kv_salvage_service_proto_goTypes = []any{
 	nil,                        // 15: seam.salvage.v1.Description.MembersEntry
 	(*EnrollRequest_Disk)(nil), // 16: seam.salvage.v1.EnrollRequest.Disk
 	(*Survivor)(nil),           // 17: seam.salvage.v1.Survivor
-	(*backup.Manifest)(nil),    // 18: seam.backup.v1.Manifest
-	(*seampb.SessionStep)(nil), // 19: seam.v1.SessionStep
-	(*Loan)(nil),               // 20: seam.salvage.v1.Loan
-	(*Entry)(nil),              // 21: seam.salvage.v1.Entry
-	(*Source)(nil),             // 22: seam.salvage.v1.Source
-	(*Sessions)(nil),           // 23: seam.salvage.v1.Sessions
-	(*Stretch)(nil),            // 24: seam.salvage.v1.Stretch
+	(*seampb.Encryption)(nil),  // 18: seam.v1.Encryption
+	(*backup.Manifest)(nil),    // 19: seam.backup.v1.Manifest
+	(*seampb.SessionStep)(nil), // 20: seam.v1.SessionStep
+	(*Loan)(nil),               // 21: seam.salvage.v1.Loan
+	(*Entry)(nil),              // 22: seam.salvage.v1.Entry
+	(*Source)(nil),             // 23: seam.salvage.v1.Source
+	(*Sessions)(nil),           // 24: seam.salvage.v1.Sessions
+	(*Stretch)(nil),            // 25: seam.salvage.v1.Stretch
 }
 var file_internal_kv_salvage_service_proto_depIdxs = []int32{
 	17, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
 	15, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
 	0,  // 2: seam.salvage.v1.ProbeRequest.step:type_name -> seam.salvage.v1.ProbeRequest.Step
-	18, // 3: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
-	16, // 4: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
-	12, // 5: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
-	19, // 6: seam.salvage.v1.Request.sought:type_name -> seam.v1.SessionStep
-	11, // 7: seam.salvage.v1.Request.lent:type_name -> seam.salvage.v1.Lent
-	20, // 8: seam.salvage.v1.Request.wanted:type_name -> seam.salvage.v1.Loan
-	20, // 9: seam.salvage.v1.Lent.loan:type_name -> seam.salvage.v1.Loan
-	21, // 10: seam.salvage.v1.Lent.entries:type_name -> seam.salvage.v1.Entry
-	22, // 11: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
-	19, // 12: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
-	23, // 13: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
-	22, // 14: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
-	24, // 15: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
-	21, // 16: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
-	18, // 17: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
-	2,  // 18: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
-	4,  // 19: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
-	6,  // 20: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
-	8,  // 21: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
-	1,  // 22: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
-	1,  // 23: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
-	1,  // 24: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
-	3,  // 25: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
-	5,  // 26: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
-	7,  // 27: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
-	9,  // 28: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
-	13, // 29: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
-	13, // 30: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
-	13, // 31: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 3: seam.salvage.v1.ProbeRequest.encryption:type_name -> seam.v1.Encryption
+	19, // 4: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
+	16, // 5: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
+	12, // 6: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
+	20, // 7: seam.salvage.v1.Request.sought:type_name -> seam.v1.SessionStep
+	11, // 8: seam.salvage.v1.Request.lent:type_name -> seam.salvage.v1.Lent
+	21, // 9: seam.salvage.v1.Request.wanted:type_name -> seam.salvage.v1.Loan
+	18, // 10: seam.salvage.v1.Request.encryption:type_name -> seam.v1.Encryption
+	21, // 11: seam.salvage.v1.Lent.loan:type_name -> seam.salvage.v1.Loan
+	22, // 12: seam.salvage.v1.Lent.entries:type_name -> seam.salvage.v1.Entry
+	23, // 13: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
+	20, // 14: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
+	24, // 15: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
+	23, // 16: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
+	25, // 17: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
+	22, // 18: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
+	19, // 19: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
+	18, // 20: seam.salvage.v1.FinishRequest.encryption:type_name -> seam.v1.Encryption
+	2,  // 21: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
+	4,  // 22: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
+	6,  // 23: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
+	8,  // 24: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
+	1,  // 25: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
+	1,  // 26: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
+	1,  // 27: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
+	3,  // 28: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
+	5,  // 29: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
+	7,  // 30: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
+	9,  // 31: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
+	13, // 32: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
+	13, // 33: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
+	13, // 34: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
+	28, // [28:35] is the sub-list for method output_type
+	21, // [21:28] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_service_proto_init() }

@@ -45,6 +45,7 @@ type Loaders struct {
 	// lifetime bounds the wait for a node that has failed.
 	lifetime    context.Context
 	from        string
+	identities  []string
 	at, base    int64
 	backup, run uint64
 	// idle has a node's address once for each more piece of work that it can take.
@@ -52,12 +53,12 @@ type Loaders struct {
 }
 
 // FindLoaders outlines what a place holds for a time, or for its latest if that is 0. Every node that answers must see the same.
-func (c *Client) FindLoaders(ctx context.Context, from string, at int64) (*Loaders, error) {
+func (c *Client) FindLoaders(ctx context.Context, from string, at int64, identities ...string) (*Loaders, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	l := &Loaders{Cluster: status.Cluster, client: c, lifetime: ctx, from: from, at: at, run: rand.Uint64(), idle: make(chan string, loadsAtOnce*len(status.Nodes))}
+	l := &Loaders{Cluster: status.Cluster, client: c, lifetime: ctx, from: from, identities: identities, at: at, run: rand.Uint64(), idle: make(chan string, loadsAtOnce*len(status.Nodes))}
 	var live []string
 	for _, n := range status.Nodes {
 		if n.Addr == "" || n.State == seampb.NodeStatus_GONE {
@@ -153,7 +154,7 @@ func onNode[T any](ctx context.Context, l *Loaders, addr string, method loaderMe
 			}
 		}
 	}()
-	req := &restore.Request{Cluster: l.Cluster, From: l.from, At: l.at, Backup: l.backup, Run: l.run, Start: span.Start, End: span.End}
+	req := &restore.Request{Cluster: l.Cluster, From: l.from, Identities: l.identities, At: l.at, Backup: l.backup, Run: l.run, Start: span.Start, End: span.End}
 	result, err := call(l.client, addr, func(conn *grpc.ClientConn) (T, error) { return method(restore.NewRestoreClient(conn), working, req) })
 	if err != nil && working.Err() != nil {
 		err = context.Cause(working)

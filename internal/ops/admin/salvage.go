@@ -43,6 +43,9 @@ type Salvage struct {
 	Survivors []*salvage.Survivor
 	// Addrs has the address of every store that is not known to be gone.
 	Addrs map[uint64]string
+	// The caller may set these before the first step. The identities open a salvage that has finished already.
+	Encryption *seampb.Encryption
+	Identities []string
 
 	silent      map[string]error
 	client      *Client
@@ -280,8 +283,11 @@ func (s *Salvage) Probe(ctx context.Context) (*backup.Manifest, error) {
 		ctx, cancel := context.WithTimeout(ctx, endWithin)
 		defer cancel()
 		return s.eachSurvivor(func(i int, addr string) error {
-			req := &salvage.ProbeRequest{To: s.to, Step: step, Nonce: first + uint64((i+shift)%len(found))}
+			req := &salvage.ProbeRequest{To: s.Encryption.Guard(s.to), Encryption: s.Encryption, Identities: s.Identities, Step: step, Nonce: first + uint64((i+shift)%len(found))}
 			resp, err := ask(ctx, s, addr, salvage.SalvageClient.Probe, req)
+			if err != nil && s.Encryption != nil && strings.Contains(err.Error(), fmt.Sprintf("%q is no absolute path", req.To)) {
+				return fmt.Errorf("%s runs an earlier release, which cannot encrypt: start it with this one", addr)
+			}
 			found[i] = cmp.Or(found[i], resp.GetManifest())
 			return err
 		})
@@ -353,7 +359,7 @@ func (e endedStores) Examine(requests []*salvage.Request) ([]*salvage.Response, 
 
 func (e endedStores) Export(requests []*salvage.Request) ([]*salvage.Response, error) {
 	for _, req := range requests {
-		req.To = e.salvage.to
+		req.To, req.Encryption = e.salvage.Encryption.Guard(e.salvage.to), e.salvage.Encryption
 	}
 	return e.askAll("writing files", salvage.SalvageClient.Export, requests)
 }
@@ -386,7 +392,7 @@ func (e endedStores) askAll(pass string, method piecewise, requests []*salvage.R
 func (s *Salvage) Finish(ctx context.Context, result *salvage.Result, report []byte) error {
 	slices.SortFunc(s.authorities, slices.Compare)
 	req := result.Finishing(s.Cluster, &backup.Salvage{Report: report, Addresses: s.addresses(), Authorities: slices.CompactFunc(s.authorities, slices.Equal)})
-	req.To = s.to
+	req.To, req.Encryption = s.Encryption.Guard(s.to), s.Encryption
 	_, err := s.send(ctx, s.Survivors[0].Store, salvage.SalvageClient.Finish, req)
 	return err
 }

@@ -62,6 +62,8 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 	at, err := r.snapshot(ctx, rest)
 	if err != nil {
 		return Result{}, err
+	} else if err := backup.ClaimKind(ctx, r.Place); err != nil {
+		return Result{}, fmt.Errorf("cannot write to the place: %w", err)
 	} else if err := backup.WriteMark(ctx, r.Place, placeMark); err != nil {
 		return Result{}, fmt.Errorf("cannot write to the place: %w", err)
 	}
@@ -147,7 +149,11 @@ func (r Run) move(ctx context.Context, part []client.Item, at int64) error {
 // save returns once the place gives a part back, and has a receipt by which its loss would show.
 func (r Run) save(ctx context.Context, part []client.Item, at int64) error {
 	from, _ := client.ParsePosition(client.PositionAt(r.Client, at)) // the client knows its cluster by now
-	file, bounds := nameOf(r.Prefix, from.Cluster, at, rand.Text()[:16]).file, spanOf(part)
+	named := r.Prefix
+	if r.Place.Keys().Encrypts() { // a reader then opens every file's index
+		named = nil
+	}
+	file, bounds := nameOf(named, from.Cluster, at, rand.Text()[:16]).file, spanOf(part)
 	_, err := backup.WriteFile(ctx, r.Place, file, func(w *backup.Writer) error {
 		w.Begin(&backup.Span{Start: bounds.Start, End: bounds.End, Timestamp: at})
 		var version seampb.Item

@@ -34,9 +34,11 @@ type Request struct {
 	// The outline's ID, once that is known. A node that finds another refuses.
 	Backup uint64 `protobuf:"fixed64,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Random, for each run of the command. A node reads the manifests once for it.
-	Run           uint64 `protobuf:"fixed64,7,opt,name=run,proto3" json:"run,omitempty"`
-	Start         []byte `protobuf:"bytes,8,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
+	Run   uint64 `protobuf:"fixed64,7,opt,name=run,proto3" json:"run,omitempty"`
+	Start []byte `protobuf:"bytes,8,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
+	// Those that open an encrypted place. The node keeps them only in memory.
+	Identities    []string `protobuf:"bytes,40,rep,name=identities,proto3" json:"identities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *Request) GetStart() []byte {
 func (x *Request) GetEnd() []byte {
 	if x != nil {
 		return x.End
+	}
+	return nil
+}
+
+func (x *Request) GetIdentities() []string {
+	if x != nil {
+		return x.Identities
 	}
 	return nil
 }
@@ -303,7 +312,7 @@ var File_internal_ops_restore_service_proto protoreflect.FileDescriptor
 
 const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a$internal/storage/backup/backup.proto\"\xa5\x01\n" +
+	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a$internal/storage/backup/backup.proto\"\xc5\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -311,7 +320,10 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12\x10\n" +
 	"\x03run\x18\a \x01(\x06R\x03run\x12\x14\n" +
 	"\x05start\x18\b \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\t \x01(\fR\x03endJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd5\x01\n" +
+	"\x03end\x18\t \x01(\fR\x03end\x12\x1e\n" +
+	"\n" +
+	"identities\x18( \x03(\tR\n" +
+	"identitiesJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd5\x01\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12\x18\n" +

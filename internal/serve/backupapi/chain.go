@@ -94,7 +94,10 @@ func (r *round) requirePlace(ctx context.Context) error {
 	if err := r.requireShared(ctx); err != nil {
 		return err
 	}
-	return backup.Claim(ctx, r.bucket, r.cfg.ClusterID())
+	if err := backup.Claim(ctx, r.bucket, r.cfg.ClusterID()); err != nil {
+		return err
+	}
+	return backup.ClaimKind(ctx, r.bucket)
 }
 
 func (r *round) requireShared(ctx context.Context) error {

@@ -52,7 +52,7 @@ func (s *Service) Copy(ctx context.Context, req *CopyRequest) (*CopyResponse, er
 	if err != nil || s.cfg.ClusterID() != req.Cluster {
 		return nil, notRunningIn(req.Cluster)
 	}
-	bucket, err := s.open(req.To)
+	bucket, err := s.openFor(req.To, req.Encryption)
 	if err == nil && req.Claimed {
 		if _, err = bucket.Size(ctx, backup.OwnerFile); errors.Is(err, fs.ErrNotExist) {
 			err = errors.New("it does not see the place's files, so the nodes do not share the place")

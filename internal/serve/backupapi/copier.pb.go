@@ -44,7 +44,9 @@ type CopyRequest struct {
 	// The time of the full backup that this is, or rests on. The copy fails with DATA_LOSS if a wrong replica may have given some of that.
 	Base int64 `protobuf:"fixed64,10,opt,name=base,proto3" json:"base,omitempty"`
 	// Its stretches have only bounds and a threshold. They have no changes in the period, and are not read.
-	Idle          *seampb.Idle `protobuf:"bytes,800,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle *seampb.Idle `protobuf:"bytes,800,opt,name=idle,proto3" json:"idle,omitempty"`
+	// The job's.
+	Encryption    *seampb.Encryption `protobuf:"bytes,40,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *CopyRequest) GetBase() int64 {
 func (x *CopyRequest) GetIdle() *seampb.Idle {
 	if x != nil {
 		return x.Idle
+	}
+	return nil
+}
+
+func (x *CopyRequest) GetEncryption() *seampb.Encryption {
+	if x != nil {
+		return x.Encryption
 	}
 	return nil
 }
@@ -399,7 +408,7 @@ var File_internal_serve_backupapi_copier_proto protoreflect.FileDescriptor
 
 const file_internal_serve_backupapi_copier_proto_rawDesc = "" +
 	"\n" +
-	"%internal/serve/backupapi/copier.proto\x12\x0eseam.copier.v1\x1a\x15api/seampb/idle.proto\x1a$internal/storage/backup/backup.proto\"\x93\x02\n" +
+	"%internal/serve/backupapi/copier.proto\x12\x0eseam.copier.v1\x1a\x15api/seampb/idle.proto\x1a\x1fapi/seampb/system_records.proto\x1a$internal/storage/backup/backup.proto\"\xc8\x02\n" +
 	"\vCopyRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
@@ -412,7 +421,10 @@ const file_internal_serve_backupapi_copier_proto_rawDesc = "" +
 	"\aclaimed\x18\t \x01(\bR\aclaimed\x12\x12\n" +
 	"\x04base\x18\n" +
 	" \x01(\x10R\x04base\x12\"\n" +
-	"\x04idle\x18\xa0\x06 \x01(\v2\r.seam.v1.IdleR\x04idle\":\n" +
+	"\x04idle\x18\xa0\x06 \x01(\v2\r.seam.v1.IdleR\x04idle\x123\n" +
+	"\n" +
+	"encryption\x18( \x01(\v2\x13.seam.v1.EncryptionR\n" +
+	"encryption\":\n" +
 	"\fCopyResponse\x12*\n" +
 	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\"!\n" +
 	"\x0fProgressRequest\x12\x0e\n" +
@@ -445,29 +457,31 @@ func file_internal_serve_backupapi_copier_proto_rawDescGZIP() []byte {
 
 var file_internal_serve_backupapi_copier_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_serve_backupapi_copier_proto_goTypes = []any{
-	(*CopyRequest)(nil),      // 0: seam.copier.v1.CopyRequest
-	(*CopyResponse)(nil),     // 1: seam.copier.v1.CopyResponse
-	(*ProgressRequest)(nil),  // 2: seam.copier.v1.ProgressRequest
-	(*ProgressResponse)(nil), // 3: seam.copier.v1.ProgressResponse
-	(*SeeRequest)(nil),       // 4: seam.copier.v1.SeeRequest
-	(*SeeResponse)(nil),      // 5: seam.copier.v1.SeeResponse
-	(*seampb.Idle)(nil),      // 6: seam.v1.Idle
-	(*backup.Span)(nil),      // 7: seam.backup.v1.Span
+	(*CopyRequest)(nil),       // 0: seam.copier.v1.CopyRequest
+	(*CopyResponse)(nil),      // 1: seam.copier.v1.CopyResponse
+	(*ProgressRequest)(nil),   // 2: seam.copier.v1.ProgressRequest
+	(*ProgressResponse)(nil),  // 3: seam.copier.v1.ProgressResponse
+	(*SeeRequest)(nil),        // 4: seam.copier.v1.SeeRequest
+	(*SeeResponse)(nil),       // 5: seam.copier.v1.SeeResponse
+	(*seampb.Idle)(nil),       // 6: seam.v1.Idle
+	(*seampb.Encryption)(nil), // 7: seam.v1.Encryption
+	(*backup.Span)(nil),       // 8: seam.backup.v1.Span
 }
 var file_internal_serve_backupapi_copier_proto_depIdxs = []int32{
 	6, // 0: seam.copier.v1.CopyRequest.idle:type_name -> seam.v1.Idle
-	7, // 1: seam.copier.v1.CopyResponse.spans:type_name -> seam.backup.v1.Span
-	0, // 2: seam.copier.v1.Copier.Copy:input_type -> seam.copier.v1.CopyRequest
-	2, // 3: seam.copier.v1.Copier.Progress:input_type -> seam.copier.v1.ProgressRequest
-	4, // 4: seam.copier.v1.Copier.See:input_type -> seam.copier.v1.SeeRequest
-	1, // 5: seam.copier.v1.Copier.Copy:output_type -> seam.copier.v1.CopyResponse
-	3, // 6: seam.copier.v1.Copier.Progress:output_type -> seam.copier.v1.ProgressResponse
-	5, // 7: seam.copier.v1.Copier.See:output_type -> seam.copier.v1.SeeResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 1: seam.copier.v1.CopyRequest.encryption:type_name -> seam.v1.Encryption
+	8, // 2: seam.copier.v1.CopyResponse.spans:type_name -> seam.backup.v1.Span
+	0, // 3: seam.copier.v1.Copier.Copy:input_type -> seam.copier.v1.CopyRequest
+	2, // 4: seam.copier.v1.Copier.Progress:input_type -> seam.copier.v1.ProgressRequest
+	4, // 5: seam.copier.v1.Copier.See:input_type -> seam.copier.v1.SeeRequest
+	1, // 6: seam.copier.v1.Copier.Copy:output_type -> seam.copier.v1.CopyResponse
+	3, // 7: seam.copier.v1.Copier.Progress:output_type -> seam.copier.v1.ProgressResponse
+	5, // 8: seam.copier.v1.Copier.See:output_type -> seam.copier.v1.SeeResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_serve_backupapi_copier_proto_init() }

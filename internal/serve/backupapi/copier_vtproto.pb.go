@@ -53,6 +53,13 @@ func (m *CopyRequest) CloneVT() *CopyRequest {
 			r.Idle = proto.Clone(rhs).(*seampb.Idle)
 		}
 	}
+	if rhs := m.Encryption; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Encryption }); ok {
+			r.Encryption = vtpb.CloneVT()
+		} else {
+			r.Encryption = proto.Clone(rhs).(*seampb.Encryption)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -195,6 +202,13 @@ func (this *CopyRequest) EqualVT(that *CopyRequest) bool {
 		return false
 	}
 	if this.Base != that.Base {
+		return false
+	}
+	if equal, ok := interface{}(this.Encryption).(interface{ EqualVT(*seampb.Encryption) bool }); ok {
+		if !equal.EqualVT(that.Encryption) {
+			return false
+		}
+	} else if !proto.Equal(this.Encryption, that.Encryption) {
 		return false
 	}
 	if equal, ok := interface{}(this.Idle).(interface{ EqualVT(*seampb.Idle) bool }); ok {
@@ -386,6 +400,30 @@ func (m *CopyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x32
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Encryption != nil {
+		if vtmsg, ok := interface{}(m.Encryption).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Encryption)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Base != 0 {
 		i -= 8
@@ -733,6 +771,16 @@ func (m *CopyRequest) SizeVT() (n int) {
 	if m.Base != 0 {
 		n += 9
 	}
+	if m.Encryption != nil {
+		if size, ok := interface{}(m.Encryption).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Encryption)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Idle != nil {
 		if size, ok := interface{}(m.Idle).(interface {
 			SizeVT() int
@@ -1071,6 +1119,50 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Base = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encryption", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Encryption == nil {
+				m.Encryption = &seampb.Encryption{}
+			}
+			if unmarshal, ok := interface{}(m.Encryption).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Encryption); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
@@ -1822,6 +1914,50 @@ func (m *CopyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Base = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Encryption", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Encryption == nil {
+				m.Encryption = &seampb.Encryption{}
+			}
+			if unmarshal, ok := interface{}(m.Encryption).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Encryption); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)

@@ -200,7 +200,7 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
 	if n == q.name {
 		return nobody, nil
 	}
-	switch m, err := backup.ReadNamed(ctx, q.bucket, n); {
+	switch m, err := backup.ReadHead(ctx, q.bucket, n); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nobody, nil
 	case backup.Lost(err): // only its name is left to go by

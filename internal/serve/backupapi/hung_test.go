@@ -26,7 +26,7 @@ func TestClaimOfAFolderThatHangsEnds(t *testing.T) {
 	defer cancel()
 	ended := make(chan error, 1)
 	go func() {
-		_, err := New(Config{ClusterID: func() string { return "c" }}).claim(ctx, dir, nil)
+		_, err := New(Config{ClusterID: func() string { return "c" }}).claim(ctx, dir, nil, nil)
 		ended <- err
 	}()
 	select {

@@ -146,12 +146,12 @@ func (o *owner) follow(ctx context.Context, j *seampb.BackupJob) {
 	named := map[backup.Name]*round{}
 	for _, recorded := range j.Rounds() {
 		name := nameOf(j, recorded)
-		if named[name] = o.rounds[name]; named[name] == nil {
+		if named[name] = o.rounds[name]; named[name] == nil || !named[name].encryption.EqualVT(j.Encryption) {
 			named[name] = o.start(ctx, name, j)
 		}
 	}
 	for name, r := range o.rounds {
-		if named[name] == nil {
+		if named[name] != r {
 			r.cancel()
 		}
 	}
@@ -162,7 +162,7 @@ func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob
 	owning := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	r := &round{
-		Service: o.Service, to: o.to, name: name, epoch: o.epoch, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, latest: j.Latest,
+		Service: o.Service, to: o.to, encryption: j.Encryption, name: name, epoch: o.epoch, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, latest: j.Latest,
 		awaited: j.Latest < j.Wanted, following: j.Follow, unproven: !j.Follow || j.LatestFull == 0, chain: &o.chain, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{},
 	}
 	if name.Full() {

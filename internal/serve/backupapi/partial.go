@@ -131,7 +131,7 @@ func (r *round) finishPartial(ctx context.Context) error {
 }
 
 func lostPartial(err error) error {
-	if backup.Lost(err) {
+	if backup.Lost(err) || errors.Is(err, backup.ErrLocked) {
 		return status.Errorf(codes.DataLoss, "the backup has lost what it wrote while some ranges did not answer, so a new full one is being written: %v", err)
 	}
 	return err
@@ -158,7 +158,7 @@ func (r *round) completePartials(ctx context.Context) error {
 			return lostPartial(err)
 		}
 		rest := &round{
-			Service: r.Service, to: r.to, name: name, from: r.from, latest: name.Since, following: true, bucket: r.bucket, busy: map[string]int{}, audit: r.audit, movedAt: time.Now(),
+			Service: r.Service, to: r.to, encryption: r.encryption, name: name, from: r.from, latest: name.Since, following: true, bucket: r.bucket, busy: map[string]int{}, audit: r.audit, movedAt: time.Now(),
 		}
 		r.completing.Store(rest)
 		if _, err := rest.copyAll(ctx, slices.DeleteFunc(m.Spans, (*backup.Span).GetDoubtful), rest.awaitAll); err != nil {

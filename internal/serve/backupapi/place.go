@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/place"
 )
@@ -26,6 +27,15 @@ func (s *Service) open(to string) (backup.Bucket, error) {
 	}
 	c, _ := s.calls.LoadOrStore(to, &calls{slots: make(chan struct{}, callsPerPlace), abandoned: map[*call]bool{}})
 	return limited{b, c.(*calls)}, nil
+}
+
+// openFor is open for a job's writer.
+func (s *Service) openFor(to string, e *seampb.Encryption) (backup.Bucket, error) {
+	b, err := s.open(to)
+	if err != nil {
+		return nil, err
+	}
+	return backup.Encrypting(b, e)
 }
 
 type limited struct {
@@ -106,6 +116,8 @@ func (c *calls) writeOffAll() {
 	}
 	c.hungAt = time.Time{}
 }
+
+func (l limited) Keys() *backup.Keys { return l.bucket.Keys() }
 
 func (l limited) Create(ctx context.Context, name string, write func(io.Writer) error) error {
 	err := l.do(ctx, func() error { return l.bucket.Create(ctx, name, write) })

@@ -45,6 +45,8 @@ type round struct {
 	*Service
 	to   string
 	name backup.Name
+	// encryption is the job's. If that changes, the round begins again.
+	encryption *seampb.Encryption
 	// epoch is its owner's, and never 0.
 	epoch uint64
 	// restsOn has the first and the last of the manifests that changes are added to.
@@ -117,7 +119,7 @@ func (r *round) add(spans []*backup.Span, done, total int) {
 }
 
 func (r *round) run(ctx context.Context) (err error) {
-	if r.bucket, err = r.open(r.to); err != nil {
+	if r.bucket, err = r.openFor(r.to, r.encryption); err != nil {
 		return err
 	}
 	if err := r.listPartials(ctx); err != nil {
@@ -274,7 +276,7 @@ func (r *round) ask(ctx context.Context, addr string, span keys.Span, getsOn cha
 	defer cancel()
 	copier, req := NewCopierClient(conn), &CopyRequest{
 		Cluster: r.cfg.ClusterID(), To: r.to, Since: r.name.Since, Timestamp: r.name.Timestamp, Start: span.Start, End: span.End,
-		Id: rand.Uint64(), Following: r.following, Claimed: true, Base: r.from, Idle: r.idleIn(span),
+		Id: rand.Uint64(), Following: r.following, Claimed: true, Base: r.from, Idle: r.idleIn(span), Encryption: r.encryption,
 	}
 	go r.watch(ctx, copier, req.Id, getsOn)
 	resp, err := copier.Copy(ctx, req)

@@ -119,7 +119,7 @@ func jobsIn(c *system.Copy, err error) (*seampb.BackupJobs, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &seampb.BackupJobs{Jobs: c.Backups}, nil
+	return &seampb.BackupJobs{Jobs: seampb.WithoutKeys(c.Backups)}, nil
 }
 
 // ListBackups returns the jobs.
@@ -149,7 +149,7 @@ func (s *Service) StopBackup(ctx context.Context, req *seampb.StopBackupRequest)
 // StartBackup makes a job, or asks more of one.
 func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupRequest) (*seampb.BackupJobs, error) {
 	st, err := s.cfg.Store()
-	if err != nil {
+	if req.To = req.Encryption.Unguard(req.To); err != nil {
 		return nil, err
 	} else if parsed, err := place.Parse(req.To); err != nil || parsed != req.To {
 		return nil, status.Error(codes.InvalidArgument, "the place must be a folder's clean absolute path, or s3://BUCKET/PREFIX")
@@ -160,7 +160,14 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil {
 		return nil, err
 	}
-	aliases, err := s.claim(ctx, req.To, before)
+	encryption, err := s.encryptionFor(req, before.To(req.To))
+	if err != nil {
+		return nil, err
+	}
+	aliases, err := s.claim(ctx, req.To, encryption, before)
+	if req.Encryption == nil { // the job's own may have changed by the time of the commit
+		encryption = nil
+	}
 	if err != nil {
 		code := codes.FailedPrecondition
 		if errors.Is(err, backup.ErrAway) {
@@ -179,6 +186,12 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 			return nil, err
 		}
 		c, j := c.JoinBackups(req.To, aliases, req.Follow)
+		newRecipient, err := encrypt(j, encryption)
+		if err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "cannot back up to %s: %v", req.To, err)
+		} else if c, err = withRoomFor(c, j); err != nil {
+			return nil, err
+		}
 		if !j.Active() {
 			j.Owner, j.Epoch, j.Failed, j.Error = "", 0, false, ""
 		}
@@ -186,7 +199,10 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 			j.Pin = req.Pin
 		}
 		j.Follow, j.Wanted, j.Progressed = j.Follow || req.Follow, max(j.Wanted, j.Latest+1, covering, now), now
-		if req.Full {
+		if newRecipient { // it must be able to restore what the command reports, so that may rest on no file that has been begun
+			j.Wanted = max(j.Wanted, j.Full.GetTimestamp()+1, j.Changes.GetTimestamp()+1, j.Ahead+1)
+		}
+		if req.Full || newRecipient {
 			j.WantedFull = j.Wanted
 		}
 		puts, err := c.PutBackup(j, now)

@@ -105,9 +105,9 @@ func withProbe(ctx context.Context, b backup.Bucket, fn func(file string) error)
 
 // claim prepares a place for a command, and returns the other names under which it has jobs.
 // If this node alone fails there, it leaves the place to the job's owners.
-func (s *Service) claim(ctx context.Context, to string, jobs *seampb.BackupJobs) ([]string, error) {
+func (s *Service) claim(ctx context.Context, to string, e *seampb.Encryption, jobs *seampb.BackupJobs) ([]string, error) {
 	aliases, err := bounded(ctx, placeWithin, func(ctx context.Context) ([]string, error) {
-		bucket, err := s.open(to)
+		bucket, err := s.openFor(to, e)
 		if err != nil {
 			return nil, err
 		}
@@ -116,6 +116,8 @@ func (s *Service) claim(ctx context.Context, to string, jobs *seampb.BackupJobs)
 			return nil, err
 		} else if j := jobs.To(to); !ours && j.GetFollow() && j.LatestFull != 0 && len(s.others()) == 0 {
 			return nil, s.vacant() // no other node could tell a missing mount from a place that was emptied
+		} else if err := backup.CheckKind(ctx, bucket); err != nil {
+			return nil, err
 		} else if err := backup.Claim(ctx, bucket, s.cfg.ClusterID()); err != nil || !ours {
 			return nil, err
 		}

@@ -22,7 +22,7 @@ import (
 func (q *inquiry) findProof(ctx context.Context) (int64, error) {
 	names, err := backup.ListManifests(ctx, q.bucket)
 	if i := slices.Index(names, q.name); i >= 0 { // the round's own must not vouch for one that has raced with it
-		if own, err := backup.ReadNamed(ctx, q.bucket, q.name); err != nil && !backup.Lost(err) {
+		if own, err := backup.ReadHead(ctx, q.bucket, q.name); err != nil && !backup.Lost(err) {
 			return 0, err
 		} else if err != nil || own.Author != 0 {
 			names = slices.Delete(names, i, i+1)

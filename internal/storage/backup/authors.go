@@ -144,8 +144,8 @@ func requireNoBranch(ctx context.Context, b Bucket, names []Name, before int64) 
 		if next[n.Since] = n; !taken || n.Full() || n.Since >= before {
 			continue
 		}
-		x, errX := ReadNamed(ctx, b, other)
-		y, errY := ReadNamed(ctx, b, n)
+		x, errX := ReadHead(ctx, b, other)
+		y, errY := ReadHead(ctx, b, n)
 		if err := cmp.Or(errX, errY); err != nil && !Lost(err) {
 			return err
 		} else if err == nil && (x.Author == 0) != (y.Author == 0) {
@@ -158,7 +158,7 @@ func requireNoBranch(ctx context.Context, b Bucket, names []Name, before int64) 
 // compareAuthors is requireNoRival among signed manifests. A copy continues only its own, so it reads just
 // the one in question, those on either side, and both ends of each run. It compares each with that one, and with the last that it read.
 func compareAuthors(ctx context.Context, b Bucket, names []Name, n Name) error {
-	own, err := ReadNamed(ctx, b, n)
+	own, err := ReadHead(ctx, b, n)
 	if Lost(err) {
 		return nil
 	} else if err != nil || own.Authors == nil {
@@ -178,7 +178,7 @@ func compareAuthors(ctx context.Context, b Bucket, names []Name, n Name) error {
 		if distant && continues(j) && continues(j+1) {
 			continue
 		}
-		m, err := ReadNamed(ctx, b, other)
+		m, err := ReadHead(ctx, b, other)
 		if Lost(err) || err != nil && distant && !errors.Is(err, ErrAway) && ctx.Err() == nil { // an old one may have been archived
 			continue
 		} else if err != nil {

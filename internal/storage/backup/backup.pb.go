@@ -43,7 +43,9 @@ type Manifest struct {
 	Author  uint32   `protobuf:"fixed32,8,opt,name=author,proto3" json:"author,omitempty"`
 	Authors *Authors `protobuf:"bytes,9,opt,name=authors,proto3" json:"authors,omitempty"`
 	// The request.keep of the node that wrote it, in nanoseconds. A salvage and an earlier release have 0.
-	RequestKeep   int64 `protobuf:"varint,10,opt,name=request_keep,json=requestKeep,proto3" json:"request_keep,omitempty"`
+	RequestKeep int64 `protobuf:"varint,10,opt,name=request_keep,json=requestKeep,proto3" json:"request_keep,omitempty"`
+	// In an encrypted place: the whole manifest, as an age file. Around it are only the times, the cluster, the authors and a bare span for each file.
+	Sealed        []byte `protobuf:"bytes,40,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +141,13 @@ func (x *Manifest) GetRequestKeep() int64 {
 		return x.RequestKeep
 	}
 	return 0
+}
+
+func (x *Manifest) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
 }
 
 // Authors is how a cluster knows its own manifests from those of its copies.
@@ -357,7 +366,9 @@ type Span struct {
 	Versions uint64    `protobuf:"varint,11,opt,name=versions,proto3" json:"versions,omitempty"`
 	Records  uint64    `protobuf:"varint,12,opt,name=records,proto3" json:"records,omitempty"`
 	// In an outline, which no file holds: about how much a restore reads for the span.
-	Bytes         int64 `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes int64 `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// If the file is encrypted, the length of its index. The index itself leaves that out.
+	SealedIndex   uint32 `protobuf:"varint,40,opt,name=sealed_index,json=sealedIndex,proto3" json:"sealed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +504,13 @@ func (x *Span) GetRecords() uint64 {
 func (x *Span) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Span) GetSealedIndex() uint32 {
+	if x != nil {
+		return x.SealedIndex
 	}
 	return 0
 }
@@ -643,8 +661,10 @@ func (x *Chunk) GetRecords() []*seampb.RequestRecord {
 
 // Index ends a data file, so that whoever finds the file finished need not write it again.
 type Index struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// In an encrypted place: the whole index, as an age file. Around it is only a bare span.
+	Sealed        []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +702,13 @@ func (*Index) Descriptor() ([]byte, []int) {
 func (x *Index) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *Index) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
 	}
 	return nil
 }
@@ -760,7 +787,7 @@ var File_internal_storage_backup_backup_proto protoreflect.FileDescriptor
 
 const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\n" +
-	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xda\x02\n" +
+	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xf2\x02\n" +
 	"\bManifest\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05since\x18\a \x01(\x10R\x05since\x12\x18\n" +
@@ -771,7 +798,8 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\x06author\x18\b \x01(\aR\x06author\x121\n" +
 	"\aauthors\x18\t \x01(\v2\x17.seam.backup.v1.AuthorsR\aauthors\x12!\n" +
 	"\frequest_keep\x18\n" +
-	" \x01(\x03R\vrequestKeepJ\x04\b\x01\x10\x02\"Y\n" +
+	" \x01(\x03R\vrequestKeep\x12\x16\n" +
+	"\x06sealed\x18( \x01(\fR\x06sealedJ\x04\b\x01\x10\x02\"Y\n" +
 	"\aAuthors\x120\n" +
 	"\aauthors\x18\x01 \x03(\v2\x16.seam.backup.v1.AuthorR\aauthors\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x10R\tforgotten\"Z\n" +
@@ -783,7 +811,7 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\aSalvage\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12 \n" +
-	"\vauthorities\x18\x03 \x03(\fR\vauthorities\"\xba\x03\n" +
+	"\vauthorities\x18\x03 \x03(\fR\vauthorities\"\xdd\x03\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
@@ -800,7 +828,8 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	" \x03(\v2\x16.seam.backup.v1.ExtentR\x06chunks\x12\x1a\n" +
 	"\bversions\x18\v \x01(\x04R\bversions\x12\x18\n" +
 	"\arecords\x18\f \x01(\x04R\arecords\x12\x14\n" +
-	"\x05bytes\x18\x0e \x01(\x03R\x05bytes\"\x9d\x01\n" +
+	"\x05bytes\x18\x0e \x01(\x03R\x05bytes\x12!\n" +
+	"\fsealed_index\x18( \x01(\rR\vsealedIndex\"\x9d\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x16\n" +
@@ -810,9 +839,10 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\fR\x04last\"d\n" +
 	"\x05Chunk\x12)\n" +
 	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x120\n" +
-	"\arecords\x18\x02 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\"3\n" +
+	"\arecords\x18\x02 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\"K\n" +
 	"\x05Index\x12*\n" +
-	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\"p\n" +
+	"\x05spans\x18\x01 \x03(\v2\x14.seam.backup.v1.SpanR\x05spans\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"p\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\x04R\x04keys\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +

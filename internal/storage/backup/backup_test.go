@@ -133,9 +133,9 @@ func TestAnyChangeToAFileIsFound(t *testing.T) {
 func TestALaterFormatIsNamedAndIsNoDamage(t *testing.T) {
 	b, _ := encode(manifestMagic, &Manifest{})
 	b = b[:headerSize]
-	b[headerSize-1]++
+	b[headerSize-1] = EncryptedVersion + 1
 	sum := sha256.Sum256(b)
-	if err := decode("f", manifestMagic, append(b, sum[:]...), &Manifest{}); errors.Is(err, ErrDamaged) || !strings.Contains(fmt.Sprint(err), "format 2") {
+	if err := decode("f", manifestMagic, append(b, sum[:]...), &Manifest{}); errors.Is(err, ErrDamaged) || !strings.Contains(fmt.Sprint(err), "format 3") {
 		t.Fatal(err)
 	}
 }

@@ -33,6 +33,8 @@ type Bucket interface {
 	First(ctx context.Context, prefix, end string, limit int) ([]string, error)
 	// Survey describes the files whose names begin with a prefix, and come after another name.
 	Survey(ctx context.Context, prefix, after string) (map[string]FileState, error)
+	// Keys is nil unless the bucket has been given some. It is here so that no wrapper can lose them, and write clear text.
+	Keys() *Keys
 }
 
 // FileState is what a place says of a file that is not read. Modified is by the place's own clock, in nanoseconds.
@@ -69,6 +71,8 @@ const partialSuffix = ".partial"
 
 // writeOutBytes has a file go to its disk as it grows. A node's log may share that, and would wait behind one large sync.
 const writeOutBytes = 512 << 10
+
+func (folder) Keys() *Keys { return nil }
 
 func (f folder) path(name string) string { return f.disk.PathJoin(f.dir, name) }
 

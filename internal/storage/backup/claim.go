@@ -40,7 +40,7 @@ func Inspect(ctx context.Context, b Bucket, cluster string) (ours bool, _ error)
 		if errors.Is(unreadable, ErrWithheld) && !n.Full() && i < len(names)-1 { // a rule archives them by the thousand
 			continue
 		}
-		switch m, err := ReadNamed(ctx, b, n); {
+		switch m, err := ReadHead(ctx, b, n); {
 		case errors.Is(err, ErrWithheld) && !claimed:
 			return false, mayBeTaken(err)
 		case Lost(err):

@@ -124,7 +124,7 @@ func Copied(ctx context.Context, b Bucket, n Name) (spans []*Span, _ error) {
 	err = inGroups(slices.DeleteFunc(files, func(file string) bool { return strings.HasSuffix(file, partialSuffix) }),
 		func(file string) ([]*Span, error) {
 			spans, err := ListSpans(ctx, b, file)
-			if errors.Is(err, ErrDamaged) || errors.Is(err, ErrWithheld) { // its keys are copied again
+			if errors.Is(err, ErrDamaged) || errors.Is(err, ErrWithheld) || errors.Is(err, ErrLocked) { // its keys are copied again
 				return nil, nil
 			}
 			return spans, err

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,7 +24,7 @@ func Find(ctx context.Context, b Bucket, at int64) (*Image, error) {
 	if err != nil || at != 0 || im.base.Name() == t[0] {
 		return im, err
 	}
-	switch first, err := ReadNamed(ctx, b, t[0]); {
+	switch first, err := ReadHead(ctx, b, t[0]); {
 	case err != nil && !mayPassOver(ctx, b, err, im.base.Cluster):
 		return nil, fmt.Errorf(`%w; that may be another cluster's, so choose a time from "seam backup list", and pass it as --at`, err)
 	case err == nil && first.Cluster != im.base.Cluster:
@@ -96,7 +97,7 @@ func (im *Image) instead(ctx context.Context, failure error) (*Image, error) {
 	defer im.spare.mu.Unlock()
 	if im.spare.image == nil {
 		other, err := im.spare.timeline.find(ctx, im.bucket, im.at)
-		if Lost(err) || err == nil && other.base.Cluster != im.base.Cluster {
+		if Lost(err) || errors.Is(err, ErrLocked) || err == nil && other.base.Cluster != im.base.Cluster {
 			return nil, failure
 		} else if err != nil {
 			return nil, err
@@ -154,7 +155,7 @@ func (im *Image) Verify(ctx context.Context, span keys.Span) (*Count, error) {
 // checkBase checks what the full backup has of a span.
 func (im *Image) checkBase(ctx context.Context, span keys.Span) error {
 	for _, p := range pieces([]*Manifest{im.base}, span) {
-		if _, err := readCompressed(ctx, im.bucket, p.Span, p.index); err != nil {
+		if _, err := readStored(ctx, im.bucket, p.Span, p.index); err != nil {
 			return err
 		}
 	}

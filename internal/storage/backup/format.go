@@ -23,6 +23,9 @@ import (
 // Version is that of the files. It rises only if an older reader would get a new file wrong.
 const Version = 1
 
+// EncryptedVersion is that of encrypted ones.
+const EncryptedVersion = 2
+
 const (
 	manifestMagic = "SEAMMANI"
 	indexMagic    = "SEAMDATA"
@@ -41,9 +44,21 @@ func damaged(file, format string, args ...any) error {
 	return fmt.Errorf("%s: %w: %s", file, ErrDamaged, fmt.Sprintf(format, args...))
 }
 
+// An outline is a manifest or an index.
+type outline interface {
+	proto.Message
+	GetSealed() []byte
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
 // encode frames a message: a magic, the version, the message, and the SHA-256 of those three.
-func encode(magic string, m proto.Message) ([]byte, error) {
-	b, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(binary.BigEndian.AppendUint32([]byte(magic), Version), m)
+func encode(magic string, m outline) ([]byte, error) {
+	version := uint32(Version)
+	if len(m.GetSealed()) > 0 {
+		version = EncryptedVersion
+	}
+	b, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(binary.BigEndian.AppendUint32([]byte(magic), version), m)
 	sum := sha256.Sum256(b)
 	return append(b, sum[:]...), err
 }
@@ -56,8 +71,8 @@ func decode(file, magic string, b []byte, m proto.Message) error {
 	if sum := sha256.Sum256(b[:end]); !bytes.Equal(sum[:], b[end:]) {
 		return damaged(file, "its checksum is wrong")
 	}
-	if v := binary.BigEndian.Uint32(b[len(magic):]); v != Version {
-		return fmt.Errorf("%s has backup format %d, and this version of Seam reads only format %d", file, v, Version)
+	if v := binary.BigEndian.Uint32(b[len(magic):]); v != Version && v != EncryptedVersion {
+		return fmt.Errorf("%s has backup format %d, and this version of Seam reads only formats %d and %d", file, v, Version, EncryptedVersion)
 	}
 	if err := proto.Unmarshal(b[headerSize:end], m); err != nil {
 		return damaged(file, "%v", err)

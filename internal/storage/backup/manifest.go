@@ -33,6 +33,13 @@ func writeManifest(ctx context.Context, b Bucket, file string, m *Manifest) erro
 	if err := m.requireFiles(ctx, b); err != nil {
 		return err
 	}
+	if b.Keys().Encrypts() {
+		sealed, err := b.Keys().sealOutline(m)
+		if err != nil {
+			return err
+		}
+		m = &Manifest{Cluster: m.Cluster, Since: m.Since, Timestamp: m.Timestamp, Author: m.Author, Authors: m.Authors, Spans: bare(m.Spans), Sealed: sealed}
+	}
 	encoded, err := encode(manifestMagic, m)
 	if err != nil {
 		return err
@@ -78,12 +85,29 @@ func readAll(ctx context.Context, b Bucket, name string) ([]byte, error) {
 	return read(ctx, b, name, 0, min(size, maxManifestBytes))
 }
 
+// ReadHead is ReadNamed for one who needs no identity. If the manifest is encrypted, only its times, its cluster, its authors and its files are known.
+func ReadHead(ctx context.Context, b Bucket, n Name) (*Manifest, error) {
+	return readHead(ctx, b, n.File(), n)
+}
+
 // ReadNamed returns one manifest.
 func ReadNamed(ctx context.Context, b Bucket, n Name) (*Manifest, error) {
 	return readManifest(ctx, b, n.File(), n)
 }
 
 func readManifest(ctx context.Context, b Bucket, name string, n Name) (*Manifest, error) {
+	head, err := readHead(ctx, b, name, n)
+	if err != nil || len(head.Sealed) == 0 {
+		return head, err
+	}
+	m := new(Manifest)
+	if err := b.Keys().openOutline(name, head.Sealed, m); err != nil {
+		return nil, err
+	}
+	return m.checked(name, n)
+}
+
+func readHead(ctx context.Context, b Bucket, name string, n Name) (*Manifest, error) {
 	encoded, err := readAll(ctx, b, name)
 	if err != nil {
 		return nil, err
@@ -92,6 +116,10 @@ func readManifest(ctx context.Context, b Bucket, name string, n Name) (*Manifest
 	if err := decode(name, manifestMagic, encoded, m); err != nil {
 		return nil, err
 	}
+	return m.checked(name, n)
+}
+
+func (m *Manifest) checked(name string, n Name) (*Manifest, error) {
 	if m.Name() != n {
 		return nil, damaged(name, "it was written as %s", m.Name().File())
 	}
@@ -101,7 +129,13 @@ func readManifest(ctx context.Context, b Bucket, name string, n Name) (*Manifest
 	return m, nil
 }
 
-func (m *Manifest) validate() error {
+func (m *Manifest) validate() (err error) {
+	if len(m.Sealed) > 0 {
+		for _, s := range m.Spans {
+			err = errors.Join(err, s.validate())
+		}
+		return err
+	}
 	if m.Cluster == "" || len(m.Spans) == 0 || m.Salvage == nil && m.Timestamp <= m.Since {
 		return errors.New("a manifest needs a cluster, a time and spans")
 	}

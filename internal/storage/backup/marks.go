@@ -94,7 +94,7 @@ func Adopted(ctx context.Context, b Bucket) (latest int64, _ error) {
 	}
 	names, err := ListManifests(ctx, b)
 	for i, n := range slices.Backward(slices.DeleteFunc(names, func(n Name) bool { return n.Timestamp > latest })) {
-		switch m, err := ReadNamed(ctx, b, n); {
+		switch m, err := ReadHead(ctx, b, n); {
 		case err != nil && (errors.Is(err, ErrAway) || ctx.Err() != nil):
 			return 0, err
 		case Lost(err) && !errors.Is(err, ErrWithheld):

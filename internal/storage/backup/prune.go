@@ -77,13 +77,13 @@ func checkedPlan(ctx context.Context, b Bucket, keepFrom int64) (prunePlan, erro
 		if kept != nil && kept.Name() == plan.oldest && len(others) == 0 {
 			return plan, nil
 		} else if kept == nil || kept.Name() != plan.oldest {
-			if kept, err = check(ctx, b, plan.oldest); err != nil {
+			if kept, err = check(ctx, b, plan.oldest, ReadHead); err != nil {
 				return plan, fmt.Errorf("the full backup that would be left is not whole: %w", err)
 			}
 			clear(compared)
 		}
 		for _, n := range others {
-			other, err := ReadNamed(ctx, b, n)
+			other, err := ReadHead(ctx, b, n)
 			if err == nil {
 				err = sameCluster(other, kept)
 			}

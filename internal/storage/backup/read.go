@@ -2,11 +2,13 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -42,9 +44,27 @@ func ReadSpan(ctx context.Context, b Bucket, s *Span, fn func(*Chunk) error) err
 	return nil
 }
 
-// Verify checks a span's chunks, and the index of their file.
-func Verify(ctx context.Context, b Bucket, s *Span) error {
-	err := ReadSpan(ctx, b, s, discard)
+// checkSpan needs no identity, and calls moved for each chunk. Checksums alone show that encrypted ones are as they were written.
+func checkSpan(ctx context.Context, b Bucket, s *Span, moved func()) error {
+	if !s.encrypted() {
+		return ReadSpan(ctx, b, s, func(*Chunk) error { moved(); return nil })
+	}
+	for i := range s.Chunks {
+		if _, err := readStored(ctx, b, s, i); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+		moved()
+	}
+	return nil
+}
+
+// Verify checks a span's chunks, and the index of their file. It decrypts them unless the span is of a manifest's head.
+func Verify(ctx context.Context, b Bucket, s *Span) (err error) {
+	if s.Versions+s.Records == 0 {
+		err = checkSpan(ctx, b, s, func() {})
+	} else {
+		err = ReadSpan(ctx, b, s, discard)
+	}
 	if err == nil && s.File != "" {
 		_, err = readIndex(ctx, b, s.File)
 	}
@@ -53,8 +73,8 @@ func Verify(ctx context.Context, b Bucket, s *Span) error {
 
 func discard(*Chunk) error { return nil }
 
-// readCompressed returns one of a span's chunks, if it has the checksum that the span names.
-func readCompressed(ctx context.Context, b Bucket, s *Span, i int) ([]byte, error) {
+// readStored returns one of a span's chunks, if it has the checksum that the span names.
+func readStored(ctx context.Context, b Bucket, s *Span, i int) ([]byte, error) {
 	file, e := s.File, s.Chunks[i]
 	compressed, err := read(ctx, b, file, int64(e.Offset), int64(e.Length))
 	if err != nil {
@@ -68,7 +88,10 @@ func readCompressed(ctx context.Context, b Bucket, s *Span, i int) ([]byte, erro
 
 func readChunk(ctx context.Context, b Bucket, s *Span, i int) (*Chunk, error) {
 	file, e := s.File, s.Chunks[i]
-	compressed, err := readCompressed(ctx, b, s, i)
+	compressed, err := readStored(ctx, b, s, i)
+	if err == nil && s.encrypted() {
+		compressed, err = b.Keys().open(file, compressed)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -101,23 +124,42 @@ func read(ctx context.Context, b Bucket, file string, offset, length int64) ([]b
 
 // ReadIndex returns what WriteFile did, once it has checked every byte of the file.
 func ReadIndex(ctx context.Context, b Bucket, name string) ([]*Span, error) {
-	index, err := readIndex(ctx, b, name)
-	for i := 0; err == nil && i < len(index.Spans); i++ {
-		err = ReadSpan(ctx, b, index.Spans[i], discard)
+	spans, err := ListSpans(ctx, b, name)
+	for i := 0; err == nil && i < len(spans); i++ {
+		err = checkSpan(ctx, b, spans[i], func() {})
 	}
 	if err != nil {
 		return nil, err
 	}
-	return index.Spans, nil
+	return spans, nil
 }
 
 // ListSpans is ReadIndex for a file that has been checked already. It reads only the index.
 func ListSpans(ctx context.Context, b Bucket, name string) ([]*Span, error) {
 	index, err := readIndex(ctx, b, name)
-	return index.GetSpans(), err
+	if err != nil || len(index.Sealed) == 0 {
+		return index.GetSpans(), err
+	}
+	whole := new(Index)
+	if err := b.Keys().openOutline(name, index.Sealed, whole); err != nil {
+		return nil, err
+	}
+	for _, s := range index.Spans { // of which there is at most one
+		whole.setSealed(s.SealedIndex)
+	}
+	if !slices.EqualFunc(bare(whole.Spans), index.Spans, (*Span).EqualVT) {
+		return nil, damaged(name, "its index is another file's")
+	}
+	return whole.Spans, nil
 }
 
-// readIndex makes sure that the index and its chunks account for all of the file.
+func (x *Index) setSealed(length uint32) {
+	for _, s := range x.Spans {
+		s.SealedIndex = length
+	}
+}
+
+// readIndex makes sure that the index and its chunks account for all of the file. It decrypts nothing.
 func readIndex(ctx context.Context, b Bucket, name string) (*Index, error) {
 	size, err := b.Size(ctx, name)
 	if err != nil {
@@ -145,6 +187,8 @@ func readIndex(ctx context.Context, b Bucket, name string) (*Index, error) {
 	}
 	if rest != 0 {
 		return nil, damaged(name, "its length is wrong")
+	} else if len(index.Sealed) > 0 {
+		index.setSealed(uint32(length))
 	}
 	return index, nil
 }

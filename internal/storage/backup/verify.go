@@ -14,8 +14,8 @@ import (
 )
 
 // check reads every byte of a manifest and of its data.
-func check(ctx context.Context, b Bucket, n Name) (*Manifest, error) {
-	m, err := ReadNamed(ctx, b, n)
+func check(ctx context.Context, b Bucket, n Name, read func(context.Context, Bucket, Name) (*Manifest, error)) (*Manifest, error) {
+	m, err := read(ctx, b, n)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 	var first, last *Manifest
 	for i, n := range t {
 		progress(i, len(t))
-		m, err := check(ctx, b, n)
+		m, err := check(ctx, b, n, ReadNamed)
 		if errors.Is(err, fs.ErrNotExist) {
 			if listed, err := b.List(ctx, n.File()); err == nil && !slices.Contains(listed, n.File()) {
 				continue // it was pruned, or else it shows below
@@ -144,7 +144,7 @@ func (a *Auditor) checkOne(ctx context.Context, b Bucket, q Audit, n Name, files
 	} else if unchanged {
 		return nil
 	}
-	m, err := ReadNamed(ctx, b, n)
+	m, err := ReadHead(ctx, b, n)
 	if err != nil {
 		return err
 	} else if m.Cluster != q.Cluster {
@@ -161,7 +161,7 @@ func (a *Auditor) checkOne(ctx context.Context, b Bucket, q Audit, n Name, files
 			continue
 		}
 		for _, s := range spans {
-			if err := ReadSpan(ctx, b, s, func(*Chunk) error { q.Moved(); return nil }); err != nil {
+			if err := checkSpan(ctx, b, s, q.Moved); err != nil {
 				return err
 			}
 		}
@@ -205,6 +205,9 @@ func justBefore(ts int64) string { return fmt.Sprintf("%019d", ts) }
 // sizeWith returns the size of a data file that has just these spans.
 func sizeWith(spans []*Span) int64 {
 	size := int64(headerSize + (&Index{Spans: spans}).SizeVT() + sha256.Size + 4)
+	if spans[0].encrypted() {
+		size = int64(spans[0].SealedIndex) + 4
+	}
 	for _, s := range spans {
 		size += s.FileBytes()
 	}

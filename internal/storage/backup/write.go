@@ -33,6 +33,7 @@ type Writer struct {
 	ctx  context.Context
 	file string
 	out  io.Writer
+	keys *Keys
 	err  error
 
 	index  Index
@@ -45,8 +46,8 @@ type Writer struct {
 
 // A workspace is megabytes, and a backup that follows writes a file every few seconds.
 type workspace struct {
-	compressor        *zstd.Encoder
-	plain, compressed []byte
+	compressor                *zstd.Encoder
+	plain, compressed, sealed []byte
 }
 
 var workspaces = sync.Pool{New: func() any {
@@ -60,7 +61,7 @@ func WriteFile(ctx context.Context, b Bucket, name string, fill func(*Writer) er
 	if !plainName(name) {
 		return nil, fmt.Errorf("%q is no name for a backup's file", name)
 	}
-	w := &Writer{ctx: ctx, file: name, workspace: workspaces.Get().(*workspace)}
+	w := &Writer{ctx: ctx, file: name, keys: b.Keys(), workspace: workspaces.Get().(*workspace)}
 	defer workspaces.Put(w.workspace)
 	w.plain = w.plain[:0]
 	err := b.Create(ctx, name, func(out io.Writer) error {
@@ -80,7 +81,7 @@ func WriteFile(ctx context.Context, b Bucket, name string, fill func(*Writer) er
 func (w *Writer) Begin(s *Span) *Span {
 	w.flush()
 	s = s.CloneVT()
-	s.File, s.Chunks, s.Versions, s.Records = w.file, nil, 0, 0
+	s.File, s.Chunks, s.Versions, s.Records, s.SealedIndex = w.file, nil, 0, 0, 0
 	w.index.Spans, w.check = append(w.index.Spans, s), checker{span: s}
 	return s
 }
@@ -163,18 +164,35 @@ func (w *Writer) flush() {
 		return
 	}
 	w.compressed = w.compressor.EncodeAll(w.plain, w.compressed[:0])
-	sum, s := sha256.Sum256(w.compressed), w.check.span
+	stored := w.compressed
+	if w.keys.Encrypts() {
+		var err error
+		if w.sealed, err = seal(w.sealed[:0], w.compressed, w.keys.forData); !w.admit(err) {
+			return
+		}
+		stored = w.sealed
+	}
+	sum, s := sha256.Sum256(stored), w.check.span
 	s.Chunks = append(s.Chunks, &Extent{
-		Offset: w.offset, Length: uint32(len(w.compressed)), Sha256: sum[:], PlainLength: uint32(len(w.plain)), First: bytes.Clone(w.first), Last: bytes.Clone(w.last),
+		Offset: w.offset, Length: uint32(len(stored)), Sha256: sum[:], PlainLength: uint32(len(w.plain)), First: bytes.Clone(w.first), Last: bytes.Clone(w.last),
 	})
-	n, err := w.out.Write(w.compressed)
+	n, err := w.out.Write(stored)
 	w.offset, w.plain = w.offset+uint64(n), w.plain[:0]
 	w.admit(err)
 }
 
 func (w *Writer) finish() error {
 	w.flush()
-	index, err := encode(indexMagic, &w.index)
+	outer := &w.index
+	if w.keys.Encrypts() {
+		sealed, err := w.keys.sealOutline(&w.index)
+		outer = &Index{Spans: bare(w.index.Spans), Sealed: sealed}
+		w.admit(err)
+	}
+	index, err := encode(indexMagic, outer)
+	if w.keys.Encrypts() {
+		w.index.setSealed(uint32(len(index)))
+	}
 	if w.admit(err) {
 		_, err = w.out.Write(binary.BigEndian.AppendUint32(index, uint32(len(index))))
 		w.admit(err)

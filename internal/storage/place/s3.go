@@ -172,6 +172,8 @@ func (b *s3Bucket) ReadAt(ctx context.Context, name string, p []byte, offset int
 	return nil
 }
 
+func (*s3Bucket) Keys() *backup.Keys { return nil }
+
 func (b *s3Bucket) Size(ctx context.Context, name string) (int64, error) {
 	info, err := b.client.Client.StatObject(ctx, b.bucket, b.key(name), minio.StatObjectOptions{})
 	return info.Size, b.explain(name, err)
