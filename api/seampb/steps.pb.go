@@ -349,6 +349,8 @@ type StepReply struct {
 	Status StepReply_Status       `protobuf:"varint,1,opt,name=status,proto3,enum=seam.v1.StepReply_Status" json:"status,omitempty"`
 	// EXCHANGE: one for each lock.
 	Grants []byte `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
+	// The answer to a request for one.
+	Ticket *Ticket `protobuf:"bytes,330,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// END: to be sent as Unlocks. If they would be too many, the last locks are left out.
 	Parts []byte `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
 	// EXCHANGE: the range's bounds. Whatever of the parts lies outside them must be sent again.
@@ -408,6 +410,13 @@ func (x *StepReply) GetStatus() StepReply_Status {
 func (x *StepReply) GetGrants() []byte {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *StepReply) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -632,6 +641,79 @@ func (x *Reminder) GetAwaited() bool {
 	return false
 }
 
+// Ticket has the timestamps for a batch's adds. They follow those of all that its sequencer has issued before.
+type Ticket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set in the answer. It is random, and names no other sequencer, nor this one once it has begun again.
+	Sequencer uint64 `protobuf:"fixed64,1,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	// The earliest that will do, or in the answer that may be used.
+	From int64 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	// How many are asked for. With none, the answer only names the sequencer.
+	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// Set in the answer: the last that may be used.
+	Through       int64 `protobuf:"fixed64,4,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_api_seampb_steps_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_steps_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_api_seampb_steps_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ticket) GetSequencer() uint64 {
+	if x != nil {
+		return x.Sequencer
+	}
+	return 0
+}
+
+func (x *Ticket) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Ticket) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Ticket) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // Lock is one as a range lists it.
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -649,7 +731,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_api_seampb_steps_proto_msgTypes[5]
+	mi := &file_api_seampb_steps_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +743,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_steps_proto_msgTypes[5]
+	mi := &file_api_seampb_steps_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +756,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_api_seampb_steps_proto_rawDescGZIP(), []int{5}
+	return file_api_seampb_steps_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -744,10 +826,11 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\x06COMMIT\x10\x02\x12\a\n" +
 	"\x03END\x10\x03\x12\n" +
 	"\n" +
-	"\x06FORGET\x10\x04\"\xd3\x02\n" +
+	"\x06FORGET\x10\x04\"\xfd\x02\n" +
 	"\tStepReply\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.seam.v1.StepReply.StatusR\x06status\x12\x16\n" +
-	"\x06grants\x18\x02 \x01(\fR\x06grants\x12\x14\n" +
+	"\x06grants\x18\x02 \x01(\fR\x06grants\x12(\n" +
+	"\x06ticket\x18\xca\x02 \x01(\v2\x0f.seam.v1.TicketR\x06ticket\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\fR\x05parts\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\fR\x03end\x12.\n" +
@@ -772,7 +855,12 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x10.seam.v1.SessionR\asession\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\fR\x05parts\x12\x18\n" +
 	"\aoverdue\x18\x03 \x01(\bR\aoverdue\x12\x18\n" +
-	"\aawaited\x18\x04 \x01(\bR\aawaited\"\x8b\x01\n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\"j\n" +
+	"\x06Ticket\x12\x1c\n" +
+	"\tsequencer\x18\x01 \x01(\x06R\tsequencer\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x10R\x04from\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x10R\athrough\"\x8b\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12*\n" +
@@ -794,7 +882,7 @@ func file_api_seampb_steps_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_steps_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_seampb_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_seampb_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_seampb_steps_proto_goTypes = []any{
 	(SessionStep_Kind)(0), // 0: seam.v1.SessionStep.Kind
 	(StepReply_Status)(0), // 1: seam.v1.StepReply.Status
@@ -803,20 +891,22 @@ var file_api_seampb_steps_proto_goTypes = []any{
 	(*StepReply)(nil),     // 4: seam.v1.StepReply
 	(*RequestMemory)(nil), // 5: seam.v1.RequestMemory
 	(*Reminder)(nil),      // 6: seam.v1.Reminder
-	(*Lock)(nil),          // 7: seam.v1.Lock
+	(*Ticket)(nil),        // 7: seam.v1.Ticket
+	(*Lock)(nil),          // 8: seam.v1.Lock
 }
 var file_api_seampb_steps_proto_depIdxs = []int32{
 	0, // 0: seam.v1.SessionStep.kind:type_name -> seam.v1.SessionStep.Kind
 	2, // 1: seam.v1.SessionStep.session:type_name -> seam.v1.Session
 	1, // 2: seam.v1.StepReply.status:type_name -> seam.v1.StepReply.Status
-	5, // 3: seam.v1.StepReply.memory:type_name -> seam.v1.RequestMemory
-	2, // 4: seam.v1.Reminder.session:type_name -> seam.v1.Session
-	2, // 5: seam.v1.Lock.session:type_name -> seam.v1.Session
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 3: seam.v1.StepReply.ticket:type_name -> seam.v1.Ticket
+	5, // 4: seam.v1.StepReply.memory:type_name -> seam.v1.RequestMemory
+	2, // 5: seam.v1.Reminder.session:type_name -> seam.v1.Session
+	2, // 6: seam.v1.Lock.session:type_name -> seam.v1.Session
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_steps_proto_init() }
@@ -824,14 +914,14 @@ func file_api_seampb_steps_proto_init() {
 	if File_api_seampb_steps_proto != nil {
 		return
 	}
-	file_api_seampb_steps_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_seampb_steps_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_steps_proto_rawDesc), len(file_api_seampb_steps_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,8 +32,11 @@ func CommitAt(earliest, now int64) int64 {
 	if at := commitOn(exactStep, earliest); at-now <= exactLead {
 		return at
 	}
-	return commitOn(burstStep, earliest)
+	return CommitSoonest(earliest)
 }
+
+// CommitSoonest is CommitAt where timestamps are scarce.
+func CommitSoonest(earliest int64) int64 { return commitOn(burstStep, earliest) }
 
 // CommitAtVersion2 is CommitAt for the entries of cluster version 2, whose timestamps a double may not hold.
 func CommitAtVersion2(earliest, now int64) int64 {

@@ -167,7 +167,7 @@ var errTooManyPending = fmt.Errorf("%w: too many requests are pending in this cl
 
 // admit counts the call as pending. It returns false if the call has ended, or has another owner.
 func (k *call) admit() bool {
-	if k.c.pending.Add(1) > int64(k.c.config.MaxPending) && k.req.Write.GetStep() == nil { // transactions that queue must leave room for their steps
+	if k.c.pending.Add(1) > int64(k.c.config.MaxPending) && k.req.Write.GetStep() == nil && k.req.Ticket == nil { // transactions that queue must leave room for their steps
 		k.finish(nil, errTooManyPending)
 		return false
 	}

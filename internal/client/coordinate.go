@@ -81,6 +81,20 @@ func (c *Client) Remind(ctx context.Context, addr string, r *seampb.Reminder) (k
 	return err == nil && resp.Step != nil && resp.Step.Status == seampb.StepReply_DONE
 }
 
+// GoTicket is too. It asks the first node that answers for a ticket, once, and gives then nil if that fails.
+// To move on, it passes over the last that it asked, for a while.
+func (c *Client) GoTicket(asked *seampb.Ticket, moveOn bool, then func(*seampb.Ticket)) {
+	n := c.candidates.sequencer(c.mono(), moveOn)
+	if n == nil {
+		then(nil)
+		return
+	}
+	k := c.newCall(c.lifetime)
+	k.req.Ticket, k.target = asked, target{addr: n.addr, only: true}
+	k.step = func(resp *seampb.Response, _ error) { then(resp.GetStep().GetTicket()) }
+	k.start()
+}
+
 // Heard is too. It takes what the node knows of the stores, and returns the incarnation in which each was last heard of. That must not be changed.
 func (c *Client) Heard(known []*seampb.Address) map[uint64]uint64 {
 	c.nodes.learn(known)

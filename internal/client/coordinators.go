@@ -32,6 +32,8 @@ type candidates struct {
 	fetches   int
 	standIns  standIns
 	spreading spreading
+	// ticketed is the node that was last asked for a ticket.
+	ticketed atomic.Pointer[node]
 
 	mu sync.Mutex
 	// waiting has the transactions that found no node to use. One timer runs while there are any.
@@ -78,6 +80,22 @@ func (c *Client) coordinator(now time.Duration, skip int) (chosen *node) {
 		go c.listCandidates(chosen == nil)
 	}
 	return chosen
+}
+
+// sequencer returns the node to ask for a ticket, or nil. It need not be fit to coordinate.
+func (cs *candidates) sequencer(now time.Duration, moveOn bool) *node {
+	if last := cs.ticketed.Load(); moveOn && last != nil && !last.local {
+		last.noTicketsUntil.Store(int64(now + listLasts))
+	}
+	if list := cs.list.Load(); list != nil {
+		for _, candidate := range *list {
+			if n := candidate.node; now >= time.Duration(n.noTicketsUntil.Load()) && n.usable() {
+				cs.ticketed.Store(n)
+				return n
+			}
+		}
+	}
+	return nil
 }
 
 func (n *node) mayCoordinate(now time.Duration) bool {

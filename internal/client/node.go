@@ -42,6 +42,8 @@ type node struct {
 	doubted atomic.Bool
 	// unfitUntil is when it may next be sent a transaction.
 	unfitUntil atomic.Int64 // mono
+	// noTicketsUntil is when it may next be asked for one.
+	noTicketsUntil atomic.Int64 // mono
 	// coordinating counts the transactions that are under way there.
 	coordinating atomic.Int64
 	// slow is set while the node says that it is catching up, or much slower than its peers.

@@ -46,7 +46,7 @@ const (
 
 func kindOf(req *seampb.Request) uint64 {
 	switch {
-	case req.Write.GetStep() != nil, req.Reminder != nil:
+	case req.Write.GetStep() != nil, req.AboutSession():
 		return finishKind
 	case req.Txn != nil:
 		return txnKind

@@ -27,7 +27,7 @@ import (
 type local struct{ *server.Server }
 
 func (l local) Submit(reqs []*seampb.Request, to client.Responder) {
-	if req := reqs[0]; req.Txn != nil || req.Reminder != nil { // which come alone
+	if req := reqs[0]; req.Txn != nil || req.AboutSession() { // which come alone
 		l.Coordinate(to.Context(), req, to.Respond)
 		return
 	}

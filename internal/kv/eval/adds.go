@@ -57,7 +57,7 @@ func (k *locker) allow(l *steps.Lock) (_ steps.Grant, fresh bool) {
 		l.Flags |= steps.Joined
 	}
 	const shares = 16 // of what it does not need, most is left for those who come later
-	l.Escrow = steps.Escrow{Allowance: min(l.Allowance, spare, l.Need+max(spare-l.Need, 0)/shares), Floor: l.Floor}
+	l.Escrow = steps.Escrow{Allowance: min(l.Allowance, spare, l.Need+max(spare-l.Need, 0)/shares), Floor: l.Floor, Sequencer: l.Sequencer}
 	return steps.Grant{Timestamp: k.grant, Adds: true, Escrow: l.Escrow}, true
 }
 

@@ -202,13 +202,13 @@ func (k *locker) meet(l *steps.Lock) (g steps.Grant, met bool) {
 		held, meets := r.First(asked)
 		switch adds := held.Flags&steps.Adds != 0; {
 		case !meets:
-		case !r.Of(k.session) && adds && !asked.IsSpan():
+		case !r.Of(k.session) && adds && !asked.IsSpan() && (held.Sequencer == l.Sequencer || l.Flags&steps.Adds == 0):
 			k.others.add(held.Escrow)
 		case !r.Of(k.session):
 			return steps.Grant{Status: steps.Busy}, true
 		case bytes.Compare(held.Key, asked.Key) > 0:
 			l.Extent, _ = l.Clip(keys.Span{End: held.Key})
-		case adds && !asked.IsSpan(): // others may have added since its grant
+		case adds && !asked.IsSpan(): // its allowance was for an earlier batch
 			g, met = steps.Grant{Status: steps.Unread, Timestamp: r.Number, Adds: true, Escrow: held.Escrow}, true
 		case held.IsSpan() == asked.IsSpan() && asked.Covers(held.Extent):
 			g, met = steps.Grant{Timestamp: r.Number, End: held.End}, true

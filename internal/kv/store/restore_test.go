@@ -133,8 +133,10 @@ func (s *survivor) Random() uint64 {
 	return s.draws
 }
 
-func (s *survivor) Heard() coordinator.Heard           { return s.heard }
-func (s *survivor) Leads([]byte) bool                  { return true }
+func (s *survivor) Heard() coordinator.Heard                          { return s.heard }
+func (s *survivor) Leads([]byte) bool                                 { return true }
+func (s *survivor) Ticket(*seampb.Ticket, bool, func(*seampb.Ticket)) {}
+
 func (s *survivor) Outranked() bool                    { return false }
 func (s *survivor) Home([]byte, bool) (uint64, []byte) { return 9, []byte("a") }
 func (s *survivor) Mono() time.Duration                { return s.clock }

@@ -31,7 +31,7 @@ func (st *stream) coordinate(req *seampb.Request) {
 		st.s.refuse(reqs, out, seampb.Error_REFUSED, seampb.ErrEnded.Error())
 	case why != "":
 		out.Respond(&seampb.Response{Tag: req.Tag, Error: &seampb.Error{Message: why, Unfit: true}})
-	case req.Reminder != nil:
+	case req.AboutSession():
 		st.s.cfg.Coordinate(st.ctx, 0, req, func(resp *seampb.Response) {
 			resp.Tag = req.Tag
 			out.Respond(resp)

@@ -119,7 +119,7 @@ func (in *intake) sort() {
 		if about := req.Write.GetSubject().GetKey(); len(about) > 0 && !req.Mixed() && req.Write.Kind() == seampb.QuestionWrite {
 			err = st.grant.Allows(keys.Only(about), true) // it learns nothing of a transaction that leaves that key out
 		}
-		if (req.Write.GetStep() != nil || req.Reminder != nil || req.Write.AsksAboutEffect()) && !st.mayBeNode() {
+		if (req.Write.GetStep() != nil || req.AboutSession() || req.Write.AsksAboutEffect()) && !st.mayBeNode() {
 			err = errStep
 		}
 		doubted := st.grant.InDoubt() && needsJudgment(req.Request)
@@ -132,7 +132,7 @@ func (in *intake) sort() {
 		case len(req.Write.GetRequestId()) > 0 && req.Write.Born == 0 && req.Write.Kind() == seampb.MutationWrite:
 			// Nothing would show that it was on its way while its ID's record expired.
 			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_INVALID_ARGUMENT, "a write with a request ID needs the time of its birth")
-		case req.Txn != nil, req.Reminder != nil:
+		case req.Txn != nil, req.AboutSession():
 			st.coordinate(req.Request)
 		case doubted: // its client asks again, or elsewhere
 			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_UNAVAILABLE, certs.ErrInDoubt.Error())

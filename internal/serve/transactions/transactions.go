@@ -56,6 +56,9 @@ type Service struct {
 	// clock is the cluster's, less the time since epoch.
 	clock atomic.Int64
 
+	issuing   sync.Mutex
+	sequencer coordinator.Sequencer
+
 	mu      sync.Mutex
 	inbox   inbox
 	stopped bool
@@ -104,10 +107,13 @@ func New(cfg Config) *Service {
 
 var errStopped = &seampb.Error{Message: "the node is stopping", Unfit: true}
 
-// Serve takes a transaction or a reminder, which it keeps, and responds once.
+// Serve takes a transaction, a reminder or a request for a ticket, which it keeps, and responds once.
 func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
 	if r := req.Reminder; r != nil {
 		s.remind(r, respond)
+		return
+	} else if req.Ticket != nil {
+		respond(s.issue(req.Ticket))
 		return
 	} else if s.cfg.Client.Forward(ctx, req, respond) {
 		return
@@ -134,6 +140,13 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	if s.share(k, req.Txn.Spread); !s.post(k, nil) {
 		respond(&seampb.Response{Error: errStopped})
 	}
+}
+
+func (s *Service) issue(asked *seampb.Ticket) *seampb.Response {
+	now := s.cfg.Now()
+	s.issuing.Lock()
+	defer s.issuing.Unlock()
+	return s.sequencer.Issue(asked, now, rand.Uint64)
 }
 
 // share has a call take add locks, if other nodes are likely to be coordinating.
@@ -295,6 +308,10 @@ func (c cluster) Send(req *seampb.Request, heard coordinator.Heard, then func(*s
 		send = c.round.GoStep
 	}
 	send(req, heard, func(resp *seampb.Response) { c.post(nil, func() { then(resp) }) })
+}
+
+func (c cluster) Ticket(asked *seampb.Ticket, moveOn bool, then func(*seampb.Ticket)) {
+	c.cfg.Client.GoTicket(asked, moveOn, func(t *seampb.Ticket) { c.post(nil, func() { then(t) }) })
 }
 
 func (c cluster) Heard() coordinator.Heard { return c.cfg.Client.Heard(c.cfg.Addresses()) }

@@ -17,7 +17,12 @@ import (
 )
 
 // mostWrites is more than a coordinator makes to its sockets for a transaction that meets no other.
-const mostWrites = 9
+func (r *run) mostWrites() int {
+	if r.spreads { // it asks for a sequencer's name, and for a ticket
+		return 11
+	}
+	return 9
+}
 
 // A fuse lets a client write to its sockets so many times in all, and then ends its life.
 // Counting them stops a transaction at each of its steps, with no knowledge of what they are.
@@ -84,6 +89,9 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	spreadFrom, clusterVersion := int64(0), version.Oldest
 	if r.spreads { // add locks need both
 		spreadFrom, clusterVersion = 1, version.Newest
+		for inner := (*impl.Client)(c); !inner.Outranked() && life.Err() == nil; { // and a list of nodes, to find a sequencer
+			sleep(life, time.Millisecond)
+		}
 	}
 	const noStore = 1 // so nobody can remind it
 	service := transactions.New(transactions.Config{

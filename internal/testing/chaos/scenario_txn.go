@@ -129,7 +129,7 @@ func deadCoordinatorsScript(full bool) Script {
 			return err
 		}
 		var longest time.Duration
-		for writes := range mostWrites + 1 {
+		for writes := range r.mostWrites() + 1 {
 			var waits []time.Duration
 			for range rounds {
 				op := w.transfer()
@@ -141,7 +141,7 @@ func deadCoordinatorsScript(full bool) Script {
 			r.note("after %d writes to its sockets: the others waited %v at the median, and %v at most", writes, rounded(waits[rounds/2]), rounded(waits[rounds-1]))
 			longest = max(longest, waits[rounds-1])
 		}
-		r.measure("%d dead coordinators held others up for %v at most (limit 500ms)", rounds*(mostWrites+1), rounded(longest))
+		r.measure("%d dead coordinators held others up for %v at most (limit 500ms)", rounds*(r.mostWrites()+1), rounded(longest))
 		return nil
 	}}
 }
@@ -157,12 +157,12 @@ func heldScanScript() Script {
 			return err
 		}
 		met := 0
-		for round := range 3 * (mostWrites + 1) {
+		for round := range 3 * (r.mostWrites() + 1) {
 			if err := errors.Join(r.handTo(homeLeader, home), r.handTo(scanned, held), r.handTo(scanned, beside)); err != nil {
 				return err
 			}
 			puts := []checker.Leg{{Kind: checker.Put, Key: home, Value: r.newLabel(0)}, {Kind: checker.Put, Key: held, Value: r.newLabel(0)}, w.newReceipt()}
-			sent := r.coordinateAndDie(checker.Op{Kind: checker.Txn, Then: puts}, round%(mostWrites+1))
+			sent := r.coordinateAndDie(checker.Op{Kind: checker.Txn, Then: puts}, round%(r.mostWrites()+1))
 			seen := r.do(r.ctx, c, requestTimeout, checker.Op{Client: 1, Kind: checker.Get, Key: home})
 			if sent.Outcome == checker.OK || len(seen.Rows) == 0 || seen.Rows[0].Value != puts[0].Value {
 				continue

@@ -54,7 +54,7 @@ func (w *workload) startTransactions(callersEach, rate int) {
 	coordinator, caller := w.transactor(len(vias), nil), w.transactor(len(vias)+1, nil)
 	w.repeat(deathPace, func() {
 		op := coordinator.doomedTransaction()
-		coordinator.followUp(op, w.coordinateAndDie(op, coordinator.IntN(mostWrites+1)))
+		coordinator.followUp(op, w.coordinateAndDie(op, coordinator.IntN(w.mostWrites()+1)))
 	})
 	w.repeat(deathPace, func() {
 		op := caller.doomedTransaction()

@@ -135,12 +135,16 @@ func TestDebitThatDoesNotFitIsJudgedOnTheExactBalance(t *testing.T) {
 	short, enough := all[0].Transact(debit("a", 60), time.Minute, nil), all[0].Transact(debit("a", 30), time.Minute, nil)
 	c.RunFor(20 * time.Millisecond)
 	unlocks.Release()
-	if short.Wait(); enough.Wait().Error != nil || enough.Result.Decline != nil || short.Result.GetDecline().GetCounter() != 40 {
+	balance := int64(40)
+	if enough.Wait().Timestamp < short.Wait().Timestamp { // it fits, if Z has let go by then
+		balance -= 30
+	}
+	if enough.Response.Error != nil || enough.Result.Decline != nil || short.Result.GetDecline().GetCounter() != balance {
 		t.Errorf("the debits got %v and %v", short.Result, enough.Result)
 	}
 }
 
-// R60. The first waits for another range, and keeps its add lock meanwhile.
+// R71. The first waits for another range, and keeps its add lock meanwhile.
 func TestAddFollowsOneThatWasAcknowledgedBeforeItCame(t *testing.T) {
 	t.Parallel()
 	c, all := startSharing(t, "X", "Y")

@@ -48,6 +48,9 @@ type Coordinator struct {
 	Home []byte
 	// Shares has its transactions take add locks, and Yields has them sent back for a contended key.
 	Shares, Yields bool
+	// Sequencer is the one that it asks first. If it is nil, that is the first node's. ticketed was asked last.
+	Sequencer, ticketed *Coordinator
+	sequencer           coordinator.Sequencer
 	// node is the process that it runs in, if any. Its home is then a range that the node leads.
 	node *process
 	// events is how many more steps it sends or hears of before its fate, unless that is nil.

@@ -34,7 +34,6 @@ func (w *workload) startTransfers() {
 	if w.c.config.Queues {
 		t.startQueues()
 	} else if w.c.config.Spread {
-		w.c.history.AddsCommute = true
 		w.repeat(pick[time.Duration](w.c, 5, 15, 60)*time.Millisecond, t.spreadBurst)
 	} else {
 		w.repeat(pick[time.Duration](w.c, 3, 15, 60)*time.Millisecond, t.burst)

@@ -32,6 +32,9 @@ type adding struct {
 	// busySince is when it was first refused, of late. recurs is set if that was soon after the time before.
 	busySince time.Duration
 	recurs    bool
+	// chain is how many timestamps the batch of pass chainIn is likely to have had before its last use.
+	chain   uint32
+	chainIn uint64
 }
 
 // addLock is what a lock has, if it is one.
@@ -80,27 +83,27 @@ func (t *Transaction) askToAdd() {
 }
 
 // request returns the slot's Lock.
-func (l *slot) request() steps.Lock {
-	if l.asked&sole != 0 || l.asked&(steps.Queues|steps.Yields) == 0 {
+func (l *slot) request(sequencer uint64) steps.Lock {
+	if sequencer == 0 || l.asked&sole != 0 || l.asked&(steps.Queues|steps.Yields) == 0 {
 		return steps.Lock{Extent: l.Extent, Flags: l.asked &^ sole}
 	}
 	ask := l.ask
+	ask.Sequencer = sequencer
 	ask.Need = min(max(ask.Need, -l.sum), ask.Allowance) // debits can wait for the batch's credits
 	return steps.Lock{Extent: l.Extent, Flags: l.asked | steps.Adds, Escrow: ask}
 }
 
 // lacking returns a use that cannot run under its add lock, or nil.
-func (t *Transaction) lacking() *use {
+func (s *session) lacking(t *Transaction) *use {
 	for i := 0; t.sharing != 0 && i < len(t.uses); i++ {
-		if u := &t.uses[i]; u.slot != nil && u.slot.adds && (u.cameLate() || !u.fits()) {
+		if u := &t.uses[i]; u.slot != nil && u.slot.adds && (!s.isOrdered(u.slot) || !u.fits()) {
 			return u
 		}
 	}
 	return nil
 }
 
-// cameLate reports whether the lock was asked for before the transaction came. Another session's add may
-// have been acknowledged in between, and this one would get an earlier timestamp (R60).
+// cameLate reports whether the lock was asked for before the transaction came. Its allowance was then not meant for it.
 func (u *use) cameLate() bool { return u.slot.askedIn <= u.by.admittedIn }
 
 // fits reports whether the lock has enough left, and a floor that is high enough (R61).
@@ -113,13 +116,13 @@ func (u *use) fits() bool {
 // in a lock that was asked for with it, it needs the exact balance.
 func (s *session) runShort(b *batch, t *Transaction) bool {
 	t.short = false
-	u := t.lacking()
+	u := s.lacking(t)
 	if u == nil {
 		return s.isNew(t) && s.run(b, t) || t.done
 	}
 	switch u.slot.short, s.news = true, true; {
-	case u.cameLate():
-	case t.yields && t.misses < mostMisses:
+	case s.isOrdered(u.slot) && u.cameLate():
+	case (t.yields || !s.isOrdered(u.slot)) && t.misses < mostMisses:
 		t.misses++
 	case t.yields:
 		return s.sendBack(t, u.slot)

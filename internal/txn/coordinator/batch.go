@@ -40,7 +40,7 @@ func (s *session) runBatch() bool {
 	s.active = slices.DeleteFunc(s.active, func(t *Transaction) (gone bool) {
 		ahead()
 		ready := !t.done && s.ready(t) && !t.done && s.isNew(t)
-		t.short = ready && t.lacking() != nil
+		t.short = ready && s.lacking(t) != nil
 		anyShort = anyShort || t.short
 		if gone = ready && !t.short && s.isSurveyed(t) && s.hasItsTurn(t) && s.run(b, t) || t.done; gone {
 			t.disown()
@@ -156,8 +156,11 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	if t.computes {
 		s.takeKeys(t)
 	}
+	if s.outlastsTicket(t) {
+		return false
+	}
 	if t.see(); t.plan.Timed() { // it shares no timestamp, so that does not depend on what it decides
-		t.run.Outcome.Timestamp = t.stamp(t.timestamp(false, s.clock))
+		t.run.Outcome.Timestamp = t.stamp(s.timestamp(t, false))
 	}
 	goesAhead := t.run.Decide()
 	if t.run.LacksKey() {
@@ -169,7 +172,10 @@ func (s *session) run(b *batch, t *Transaction) bool {
 		}
 		return t.fail(errTooLarge)
 	}
-	ts := t.stamp(t.timestamp(goesAhead, s.clock))
+	ts := t.stamp(s.timestamp(t, goesAhead))
+	if (!goesAhead || t.plan.Timed()) && t.hasAddLock() {
+		s.ticketing.unshared++
+	}
 	s.latest, t.trail.ran, t.trail.session = max(s.latest, ts), s.now, s.id
 	t.run.Outcome.Timestamp, t.ranAt, t.owed = ts, ts, 1
 	t.doubt = t.doubt || t.plan.Name >= 0 || t.plan.Writes()
@@ -269,9 +275,12 @@ func (t *Transaction) shares(leg int) bool {
 	return !t.hasSpans && !t.plan.Timed() && t.run.OnlyAdds(leg)
 }
 
-// timestamp is later than every grant, and than every use of its keys that it does not share (R26).
-func (t *Transaction) timestamp(goesAhead bool, now int64) (ts int64) {
+// timestamp is later than every grant, and than every use of its keys that it does not share (R26). With an add lock, it is one of the ticket's (R71).
+func (s *session) timestamp(t *Transaction, goesAhead bool) (ts int64) {
 	var shared int64
+	if t.hasAddLock() {
+		ts = s.ticket().From
+	}
 	for i := range t.uses {
 		if l := t.uses[i].slot; l != nil && l.shared && goesAhead && t.shares(i) {
 			shared = max(shared, l.last)
@@ -284,8 +293,10 @@ func (t *Transaction) timestamp(goesAhead bool, now int64) (ts int64) {
 	}
 	if shared >= ts {
 		return shared
+	} else if s.ticket() != nil {
+		return seampb.CommitSoonest(ts)
 	}
-	return seampb.CommitAt(ts, now)
+	return seampb.CommitAt(ts, s.clock)
 }
 
 func (b *batch) use(l *slot, ts int64, shared bool) {

@@ -22,6 +22,8 @@ type granting struct {
 	now    time.Duration
 	home   byte
 	done   int
+
+	sequencer Sequencer
 }
 
 type sentStep struct {
@@ -55,6 +57,10 @@ func (g *granting) Home(_ []byte, moveOn bool) (uint64, []byte) {
 		g.home++
 	}
 	return 1, []byte{g.home}
+}
+
+func (g *granting) Ticket(asked *seampb.Ticket, _ bool, then func(*seampb.Ticket)) {
+	then(g.sequencer.Issue(asked, g.Now(), g.Random).Step.Ticket)
 }
 
 func (g *granting) Heard() Heard        { return nil }

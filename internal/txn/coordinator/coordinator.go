@@ -8,7 +8,7 @@
 // A transaction is answered once its parts have applied. Any node may coordinate at any time, since a key
 // has one lock, and a session that has lost any of its locks commits nothing (R25).
 //
-// The answers rest on session.go, pieces.go, exchange.go, batch.go, adds.go and proof.go. The rest says who goes when.
+// The answers rest on session.go, pieces.go, exchange.go, batch.go, adds.go, ticket.go and proof.go. The rest says who goes when.
 // It has no clock, threads or connections of its own, so the simulator runs the code that nodes do.
 package coordinator
 
@@ -47,6 +47,8 @@ type Cluster interface {
 	Home(last []byte, moveOn bool) (store uint64, key []byte)
 	// Leads reports whether a step to a key's range stays within the node.
 	Leads(key []byte) bool
+	// Ticket asks a sequencer, and to move on, not the last one. then is called as for Send, at most once, and with nil for a failure.
+	Ticket(asked *seampb.Ticket, moveOn bool, then func(*seampb.Ticket))
 	// Outranked reports whether another node should have the transactions.
 	Outranked() bool
 	Mono() time.Duration
@@ -78,7 +80,8 @@ type Coordinator struct {
 	// usual is how long the median step of a round has lately taken.
 	usual  time.Duration
 	proofs proofs
-	Stats  Stats
+	sequencing
+	Stats Stats
 	// Shares has each transaction share its keys from when it is admitted. A backlog that came earlier would keep them from all other nodes.
 	Shares bool
 }
@@ -98,7 +101,7 @@ func New(cluster Cluster) *Coordinator { return &Coordinator{cluster: cluster} }
 
 // Submit takes a transaction, whose caller will be told once that it is done. Advance must follow.
 func (c *Coordinator) Submit(t *Transaction) {
-	c.expireAt = min(c.expireAt, t.Deadline)
+	c.expireAt, c.needsSequencer = min(c.expireAt, t.Deadline), c.needsSequencer || t.sharing != 0
 	if c.queue.push(t); c.session != nil {
 		c.session.news = true
 	}

@@ -186,7 +186,7 @@ func (s *session) draftStep(due []*slot, ahead func()) []*slot {
 	for _, l := range f.slots {
 		l.flight, step.Parts = f, append(step.Parts, l.part...)
 		if l.locking = l.locking && (last == nil || last.Before(l.Key)); l.locking { // two that overlap cannot both be had
-			step.Locks, last = steps.AppendLock(step.Locks, l.request()), l
+			step.Locks, last = steps.AppendLock(step.Locks, l.request(s.sequencer)), l
 		}
 	}
 	s.drafts = append(s.drafts, f)
@@ -195,6 +195,10 @@ func (s *session) draftStep(due []*slot, ahead func()) []*slot {
 
 // exchanged takes the answer to a step, key by key.
 func (s *session) exchanged(f *flight, resp *seampb.Response) {
+	if k := s.ticketing; k != nil {
+		k.late = append(k.late, func() { s.exchanged(f, resp) })
+		return
+	}
 	s.land(f)
 	ahead := fetchAhead(f.slots, prefetch.Value, (*slot).fetchWaiting, (*slot).fetchWaiter)
 	for _, l := range f.slots {
@@ -294,6 +298,7 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory, askedIn uint64) {
 	s.clear(l)
 	l.grant, l.memory, l.refusals, l.dropped = g.Timestamp, m, 0, g.Dropped
 	if g.Adds {
+		s.addLocks++
 		if l.addLock = (addLock{adds: true, allowed: g.Escrow, askedIn: askedIn}); g.Status == steps.Granted { // or else an earlier Lock took it
 			l.has = l.asked &^ sole
 		}

@@ -53,6 +53,10 @@ type session struct {
 	// drafts are the next round's steps. Those of a full round are made during the Commit, and have its parts.
 	drafts []*flight
 
+	// addLocks counts those among the slots. ticketing is nil unless the next batch has asked for a ticket.
+	addLocks  int
+	ticketing *ticketing
+
 	rounds
 	guessing
 	// news is set if something has happened since the last turn. Otherwise the next is at wakeAt.
@@ -98,7 +102,12 @@ func (s *session) idle() bool {
 // advance takes turns for as long as nothing has to be waited for. It returns when the next is due.
 func (s *session) advance() time.Duration {
 	for !s.over && (s.atHome == 0 || s != s.session) {
-		switch {
+		switch k := s.ticketing; {
+		case k != nil && !k.answered && s.now < k.deadline:
+			return k.deadline
+		case k != nil:
+			s.useTicket()
+			continue
 		case s.awaited > 0 && s.now < s.deadline:
 			s.prepare()
 			return s.deadline
@@ -109,7 +118,7 @@ func (s *session) advance() time.Duration {
 			s.busyAt = s.now
 		}
 		s.news, s.wakeAt = false, Never
-		if s.mustExchange || s != s.session || !s.runBatch() {
+		if s.mustExchange || s != s.session || !s.askForTicket() && !s.runBatch() {
 			s.exchange()
 		}
 	}

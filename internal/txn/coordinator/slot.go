@@ -152,6 +152,9 @@ func (s *session) giveUp(l *slot) {
 // clear forgets a lock, and keeps its room for changes unless that is large.
 func (s *session) clear(l *slot) {
 	const usual = 512
+	if l.adds {
+		s.addLocks--
+	}
 	if s.heldBytes -= l.bytes; l.has&steps.WantsItem != 0 && !l.adds {
 		l.forecast.known = l.cell.Version + 1
 	}

@@ -22,6 +22,8 @@ type Escrow struct {
 	Floor int64
 	// Need is the part of the Allowance that is asked for even if little is left. A lock that is held has none.
 	Need int64
+	// Sequencer dates the holder's adds. Only locks that name the same one may share a key (R71).
+	Sequencer uint64
 }
 
 func (e Escrow) valid() bool {
@@ -30,6 +32,7 @@ func (e Escrow) valid() bool {
 
 func appendEscrow(list []byte, e Escrow) []byte {
 	list = binary.AppendUvarint(binary.AppendVarint(list, e.Allowance), uint64(e.Need))
+	list = binary.LittleEndian.AppendUint64(list, e.Sequencer)
 	if e.Floor == NoFloor {
 		return append(list, 0)
 	}
@@ -42,7 +45,7 @@ func (r *reader) signed() int64 {
 }
 
 func (r *reader) escrow(e *Escrow) {
-	if e.Allowance, e.Need, e.Floor = r.signed(), int64(r.number()), NoFloor; r.number() != 0 {
+	if e.Allowance, e.Need, e.Sequencer, e.Floor = r.signed(), int64(r.number()), uint64(r.time()), NoFloor; r.number() != 0 {
 		e.Floor = r.signed()
 	}
 }

@@ -9,13 +9,14 @@ type escrow struct {
 	adds, floored bool
 	// allowance is the most that the holder may take. If it is negative, the holder must give before it takes.
 	allowance int8
+	sequencer int8
 }
 
 // A receipt names the lock under which an add was made. No two locks on a key have the same grant.
 type receipt struct{ at, grant int8 }
 
-func escrowFor(wanted []use) escrow {
-	e := escrow{adds: true}
+func escrowFor(wanted []use, sequencer int8) escrow {
+	e := escrow{adds: true, sequencer: sequencer}
 	for _, u := range wanted {
 		if !u.quiet() {
 			return escrow{}
@@ -27,8 +28,10 @@ func escrowFor(wanted []use) escrow {
 
 func (m *model) excludes(held lock, asks escrow) bool {
 	switch {
-	case held.grant == 0, held.adds && asks.adds:
+	case held.grant == 0:
 		return false
+	case held.adds && asks.adds:
+		return held.sequencer != asks.sequencer && m.off != sequencersExclude
 	case held.adds:
 		return m.off != addLockExcludesExclusive
 	case asks.adds:

@@ -50,6 +50,10 @@ func (m *model) takeEffect(s *state, i int) {
 	}
 	t.length++
 	t.history[t.length], t.applied[i] = next, true
+	if m.ordered {
+		t.at[i] = p.at
+		m.checkOrder(t)
+	}
 }
 
 // answer acknowledges a transaction or a write.
@@ -150,6 +154,9 @@ type scenario struct {
 	// opening has the balances before any call. A long scenario is searched only with -long.
 	opening [nKeys]int8
 	long    bool
+	// ordered has batches take tickets, and sequencers says whose.
+	ordered    bool
+	sequencers [nSessions]int8
 }
 
 // A model is one search.
@@ -201,7 +208,7 @@ func (m *model) move(s *state, what string, do func(*state), args ...int) {
 	}
 	if m.seen[hash] = true; m.broken != "" {
 		m.from = n
-	} else if max(next.keys[0].closed, next.keys[1].closed, next.keys[2].closed) <= lastTime {
+	} else if max(next.keys[0].closed, next.keys[1].closed, next.keys[2].closed, next.issued[0], next.issued[1]) <= lastTime {
 		m.queue = append(m.queue, n)
 	}
 }
@@ -212,6 +219,9 @@ func (m *model) search() string {
 	first := &state{joined: m.joined, budget: m.budget}
 	for k := range first.keys {
 		first.keys[k].closed = m.closed[k] + 1
+	}
+	for session, q := range m.sequencers {
+		first.coordinators[session].sequencer = q
 	}
 	m.seed, m.seen, m.queue = maphash.MakeSeed(), map[uint64]bool{}, []*node{{state: first}}
 	for len(m.queue) > 0 && m.broken == "" {
@@ -243,6 +253,11 @@ func (m *model) expand(s *state) {
 			m.move(s, "the caller makes call", func(s *state) {
 				if s.calls[i].phase = waiting; !m.calls[i].changes() {
 					s.calls[i].from = s.truth.length
+				}
+				for j, applied := range s.truth.applied {
+					if applied && m.ordered {
+						s.truth.madeAfter[i] |= 1 << j
+					}
 				}
 			}, i)
 		}

@@ -39,7 +39,9 @@ func (m *model) coordinate(s *state, session int) {
 		}
 		m.stepFor(s, session, k, wanted[k])
 	}
-	m.closeBatch(s, session)
+	if m.closeBatch(s, session); m.ordered {
+		m.seekTicket(s, session)
+	}
 }
 
 // deliver makes a move, and makes it again with a copy of its command left on the way.
@@ -83,14 +85,14 @@ func (m *model) advance(s *state, session, i int) {
 		if co.batch.parts[c.idKey()].record.at == 0 && (granted && (later || m.off == repeatNeedsLaterGrants) || m.off == repeatLocksAllKeys) {
 			m.move(s, "the record answers call", func(s *state) { s.calls[i].seen = first.seen; m.answer(s, i) }, i)
 		}
-	case granted && co.batch.number < nBatches:
+	case granted && co.batch.number < nBatches && m.dated(co, i) != 0:
 		m.move(s, "the coordinator runs call", func(s *state) { m.run(s, session, i) }, i)
 	}
 }
 
 func (m *model) run(s *state, session, i int) {
 	co, c, p := &s.coordinators[session], m.calls[i], &s.calls[i]
-	at := m.timestamp(co, c)
+	at := m.dated(co, i)
 	chosen := c.lineFor(co.slots[0].value, at)
 	if chosen != 0 && co.slots[chosen].grant == 0 && m.off != lineIsLocked && m.off != wrongGuessWidens {
 		co.exact[chosen] = true
@@ -195,7 +197,7 @@ func (m *model) closeBatch(s *state, session int) {
 		if m.off != unlockAfterCommit {
 			co.sendParts()
 		}
-		co.committing, co.batch = false, batch{number: b.number + 1}
+		co.committing, co.batch, co.ticket = false, batch{number: b.number + 1}, ticket{}
 	})
 	if s.budget.suspicions > 0 {
 		m.move(s, "the Commit is given up for lost by session", func(s *state) {
@@ -232,11 +234,11 @@ func (m *model) stepFor(s *state, session, k int, wanted []use) {
 	idle := l.grant != 0 && co.batch.parts[k].grant == 0
 	giveUp := func(s *state) { s.coordinators[session].slots[k] = slot{step: givingUp(l.grant)} }
 	switch {
-	case idle && wanted == nil:
+	case idle && (wanted == nil || m.isStale(co, l)):
 		m.move(s, "a lock is given up", giveUp, session, k)
 	case l.grant == 0 && wanted != nil:
 		if step.locks = true; !co.exact[k] {
-			step.asks = escrowFor(wanted)
+			step.asks = escrowFor(wanted, co.sequencer)
 		}
 	}
 	if idle && wanted != nil && s.budget.yields > 0 {

@@ -10,7 +10,7 @@
 // - an acknowledged write is in its own range, and a salvage of sound ranges would find whole transactions;
 // - with no timer at all, scans and transactions do not deadlock, and a scan that keeps its fences needs one attempt.
 //
-// It also has add locks (adds_test.go and journal/decisions/add-locks.md), and a design that was not chosen, a lock on a span for
+// It also has add locks and their tickets (adds_test.go, tickets_test.go and journal/decisions/add-locks.md), and a design that was not chosen, a lock on a span for
 // keys that hold a sequence number or the commit time (lines_test.go and journal/decisions/computed-keys.md).
 //
 // The long scenarios need -long. guards_test.go takes out each guard in turn,

@@ -75,7 +75,7 @@ var (
 
 var long = flag.Bool("long", false, "search the long scenarios too")
 
-var scenarios = slices.Concat(exclusiveScenarios, ledgerScenarios, addScenarios, lineScenarios)
+var scenarios = slices.Concat(exclusiveScenarios, ledgerScenarios, addScenarios, orderedScenarios, lineScenarios)
 
 var exclusiveScenarios = []scenario{
 	{name: "a transfer with every fault", closed: apart, calls: []call{{uses: both}}, budget: budget{leaderChanges: 2, suspicions: 1, reshapes: 2}},

@@ -191,6 +191,9 @@ type coordinator struct {
 	owed [nKeys]int8
 	// exact is set once an add lock or a guess has proved too small, and the key is then locked exclusively.
 	exact [nKeys]bool
+	// sequencer is the one that its add locks name.
+	sequencer int8
+	ticket    ticket
 }
 
 // A stray is a copy of a step, an Open or a Commit. It may arrive at any time.
@@ -249,6 +252,9 @@ type truth struct {
 	applied [nCalls]bool
 	wrote   [nCalls]values
 	first   int8
+	// An ordered scenario keeps each call's timestamp, and those that had committed when it was made.
+	at        [nCalls]int8
+	madeAfter [nCalls]uint8
 }
 
 func (t *truth) now() values { return t.history[t.length] }
@@ -258,6 +264,8 @@ type budget struct {
 	leaderChanges, suspicions, reshapes, leaps int8
 	// A yield gives up a lock that is wanted, an exclusive is asked for where an add lock would do, and a loss is of session 0's home.
 	yields, exclusives, losses int8
+	// A restart is of the sequencer.
+	restarts int8
 }
 
 type state struct {
@@ -269,8 +277,11 @@ type state struct {
 	recoveries [nKeys]stray
 	stray      stray
 	calls      [nCalls]progress
-	truth      truth
-	budget     budget
+	// issued is each sequencer's last timestamp.
+	issued    [2]int8
+	restarted int8
+	truth     truth
+	budget    budget
 }
 
 // rangeOf returns the keys that share one with a key.

@@ -16,10 +16,6 @@ import (
 // History is what was asked and answered about a fixed set of keys. Values are
 // decimal numbers, and conditions on timestamps test only for equality.
 type History struct {
-	// AddsCommute is for add locks. Two quiet adds that are under way at once may then take effect in
-	// one order and get their timestamps in the other, if nothing has read or written the key in between (R60).
-	AddsCommute bool
-
 	keys   []string
 	points [][]point // for each key
 	writes [][]*Write
@@ -27,8 +23,6 @@ type History struct {
 	floors []int64
 	// stored is floors without the changes that only a transaction's home has vouched for.
 	stored []int64
-	// told holds, for each key, the newest change by a transaction, except commuting adds whose callers are yet to be answered.
-	told []int64
 	// txns have committed, and transacts is set once any has begun.
 	txns      []*Txn
 	transacts bool
@@ -58,14 +52,14 @@ type count struct {
 // New returns an empty history of the given keys, which are sorted.
 func New(keys []string) *History {
 	n := len(keys)
-	return &History{keys: keys, points: make([][]point, n), writes: make([][]*Write, n), floors: make([]int64, n), stored: make([]int64, n), told: make([]int64, n)}
+	return &History{keys: keys, points: make([][]point, n), writes: make([][]*Write, n), floors: make([]int64, n), stored: make([]int64, n)}
 }
 
 // Fork returns a copy that can take more reads. Until it has been checked, the
 // original must take nothing.
 func (h *History) Fork() *History {
-	f := &History{AddsCommute: h.AddsCommute, keys: h.keys, transacts: h.transacts, now: h.now}
-	f.floors, f.stored, f.told = slices.Clone(h.floors), slices.Clone(h.stored), slices.Clone(h.told)
+	f := &History{keys: h.keys, transacts: h.transacts, now: h.now}
+	f.floors, f.stored = slices.Clone(h.floors), slices.Clone(h.stored)
 	for k, p := range h.points {
 		f.points, f.writes = append(f.points, slices.Clip(p)), append(f.writes, slices.Clip(h.writes[k]))
 	}

@@ -116,26 +116,22 @@ func TestVerdicts(t *testing.T) {
 }
 
 // Each story begins with a quiet add to "a" that its home has committed at timestamp 30. What follows has timestamp 20.
-func TestOnlyAnAddGoesBeneathAnAddThatNobodyHasSeen(t *testing.T) {
+func TestNothingGoesBeneathAnAddThatHasCommitted(t *testing.T) {
 	add := &seampb.Step{Kind: seampb.Step_ADD, Key: []byte("a"), Delta: 1}
 	commit := func(s *story, step *seampb.Step, at int64) *Attempt {
 		a := s.BeginTxn(&seampb.Txn{Then: []*seampb.Step{step}}).Committing()
 		s.note(a.Decided(&seampb.Outcome{Timestamp: at}, "n1"))
 		return a
 	}
-	verdict := func(commute bool, first *seampb.Step, tell func(*story, *Attempt)) error {
+	verdict := func(first *seampb.Step, tell func(*story, *Attempt)) error {
 		s := &story{History: New([]string{"a", "b"})}
-		s.AddsCommute = commute
 		tell(s, commit(s, first, 30))
 		return errors.Join(s.err, s.Check(), s.Fork().Check())
 	}
 	beneath := func(s *story, _ *Attempt) { commit(s, add, 20) }
-	if err := verdict(true, add, beneath); err != nil {
-		t.Error(err)
-	}
 	total := &seampb.Step{Kind: seampb.Step_ADD, Key: []byte("a"), Delta: 1, WantValue: true}
-	if verdict(false, add, beneath) == nil || verdict(true, total, beneath) == nil {
-		t.Error("an add beneath an exclusive lock's went unnoticed")
+	if verdict(add, beneath) == nil || verdict(total, beneath) == nil {
+		t.Error("an add beneath another went unnoticed")
 	}
 	answered := func(replayed bool) func(*story, *Attempt) {
 		return func(s *story, a *Attempt) {
@@ -161,7 +157,7 @@ func TestOnlyAnAddGoesBeneathAnAddThatNobodyHasSeen(t *testing.T) {
 			s.read(seampb.Read_CURRENT, seampb.Read_GET, &seampb.Response{Timestamp: 25, Item: item("1", 20, 20, 1)})
 		},
 	} {
-		if verdict(true, add, tell) == nil {
+		if verdict(add, tell) == nil {
 			t.Errorf("%s went unnoticed", name)
 		}
 	}

@@ -44,23 +44,17 @@ type lineage []placed
 type placed struct {
 	at int64
 	op precedence.Op
-	// commutes is set if it may take effect on either side of its neighbors that do too.
-	commutes bool
 }
 
 type graph = precedence.Graph[fmt.Stringer]
 
 // place puts an operation between two of the versions.
 func (l lineage) place(g *graph, op precedence.Op, before, after int) {
-	for i := before; i >= 0 && (i == before || l[i].commutes && l[i+1].commutes); i-- {
-		if l[i].op != op {
-			g.Order(l[i].op, op)
-		}
+	if before >= 0 && l[before].op != op {
+		g.Order(l[before].op, op)
 	}
-	for i := after; i < len(l) && (i == after || l[i].commutes && l[i-1].commutes); i++ {
-		if l[i].op != op {
-			g.Order(op, l[i].op)
-		}
+	if after < len(l) && l[after].op != op {
+		g.Order(op, l[after].op)
 	}
 }
 
@@ -83,13 +77,9 @@ func (h *History) checkOrder() error {
 			case w.txn == nil:
 				p.op = g.Add(v, w.began, w.answered)
 			default:
-				p.op, p.commutes = w.txn.in(&g, txns), w.txn.commutes(k)
+				p.op = w.txn.in(&g, txns)
 			}
-			before := i - 1
-			for p.commutes && before >= 0 && lineages[k][before].commutes {
-				before--
-			}
-			lineages[k].place(&g, p.op, before, i)
+			lineages[k].place(&g, p.op, i-1, i)
 			lineages[k] = append(lineages[k], p)
 		}
 	}

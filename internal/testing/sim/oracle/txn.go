@@ -18,15 +18,13 @@ import (
 type Txn struct {
 	h   *History
 	txn *seampb.Txn
-	// floors are the history's, when it began. An add that commutes need only follow those of addFloors.
-	floors, addFloors []int64
-	began, answered   int64
+	// floors are the history's, when it began.
+	floors          []int64
+	began, answered int64
 
 	// outcome is that of the one attempt that may commit.
 	outcome *seampb.Outcome
 	result  *seampb.TxnResult
-	// untold are the keys of its adds that commute. Its answer puts them in the history's told.
-	untold []int
 }
 
 // Attempt is one whose Commit has been sent. Nothing of it may show until it is Decided.
@@ -40,11 +38,7 @@ type Attempt struct {
 // BeginTxn is called before a transaction's first attempt.
 func (h *History) BeginTxn(txn *seampb.Txn) *Txn {
 	h.transacts = true
-	t := &Txn{h: h, txn: txn, floors: slices.Clone(h.floors), addFloors: slices.Clone(h.told), began: h.tick()}
-	for k, at := range h.stored {
-		t.addFloors[k] = max(t.addFloors[k], at)
-	}
-	return t
+	return &Txn{h: h, txn: txn, floors: slices.Clone(h.floors), began: h.tick()}
 }
 
 func (t *Txn) String() string {
@@ -77,9 +71,6 @@ func (t *Txn) onlyAdds(key string) bool {
 	return only
 }
 
-// commutes reports whether what the transaction does to a key may run under an add lock.
-func (t *Txn) commutes(key int) bool { return t.h.AddsCommute && t.onlyAdds(t.h.keys[key]) }
-
 // writesOf returns what an outcome has it write, as writes in doubt. The adds to one key make one version, and checkDecision judges their floors.
 func (t *Txn) writesOf(h *History, o *seampb.Outcome) (writes []*Write) {
 	kinds := map[seampb.Step_Kind]seampb.Mutation_Kind{
@@ -105,9 +96,7 @@ func (t *Txn) writesOf(h *History, o *seampb.Outcome) (writes []*Write) {
 		if m.Kind == seampb.Mutation_ADD {
 			w.addsAt = o.Timestamp
 		}
-		if copy(w.floors, t.floors[w.first:]); len(w.floors) == 1 && t.commutes(w.first) {
-			w.floors[0] = t.addFloors[w.first]
-		}
+		copy(w.floors, t.floors[w.first:])
 	}
 	return writes
 }
@@ -151,11 +140,7 @@ func (a *Attempt) Decided(o *seampb.Outcome, from string) error {
 		}
 		for k := w.first; k < w.first+len(w.floors); k++ {
 			h.points[k] = append(h.points[k], point{at: at, write: w, reply: &seampb.Response{}, from: from})
-			if h.floors[k] = max(h.floors[k], at); t.commutes(k) {
-				t.untold = append(t.untold, k)
-			} else {
-				h.told[k] = max(h.told[k], at)
-			}
+			h.floors[k] = max(h.floors[k], at)
 		}
 	}
 	return nil
@@ -175,9 +160,6 @@ func (t *Txn) Answered(result *seampb.TxnResult, attempts []*Attempt) error {
 		return fmt.Errorf("%v was answered with {%v} and with {%v}", t, t.result, result)
 	}
 	t.result = result
-	for _, k := range t.untold {
-		t.h.told[k] = max(t.h.told[k], result.Timestamp)
-	}
 	added := map[string]int64{}
 	for i, r := range result.Branch.Steps {
 		s := t.taken(result.Branch.Succeeded)[i]
