@@ -357,6 +357,60 @@ func (x *Policy) GetExpireAfter() int64 {
 	return 0
 }
 
+// Ages is the record "ages". It exists while some policy has an expiry.
+type Ages struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spans []*Ages_Span           `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The record "restored" existed before its marks were made.
+	Restored      bool `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ages) Reset() {
+	*x = Ages{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ages) ProtoMessage() {}
+
+func (x *Ages) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ages.ProtoReflect.Descriptor instead.
+func (*Ages) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Ages) GetSpans() []*Ages_Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Ages) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
 // Pins is the record "pins".
 type Pins struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -372,7 +426,7 @@ type Pins struct {
 
 func (x *Pins) Reset() {
 	*x = Pins{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[6]
+	mi := &file_api_seampb_system_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +438,7 @@ func (x *Pins) String() string {
 func (*Pins) ProtoMessage() {}
 
 func (x *Pins) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[6]
+	mi := &file_api_seampb_system_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +451,7 @@ func (x *Pins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pins.ProtoReflect.Descriptor instead.
 func (*Pins) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{6}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pins) GetPins() []*Pin {
@@ -440,7 +494,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[7]
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +506,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[7]
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +519,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{7}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cursor) GetName() string {
@@ -532,7 +586,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +598,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +611,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pin) GetName() string {
@@ -607,7 +661,7 @@ type BackupJobs struct {
 
 func (x *BackupJobs) Reset() {
 	*x = BackupJobs{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +673,7 @@ func (x *BackupJobs) String() string {
 func (*BackupJobs) ProtoMessage() {}
 
 func (x *BackupJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +686,7 @@ func (x *BackupJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobs.ProtoReflect.Descriptor instead.
 func (*BackupJobs) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupJobs) GetJobs() []*BackupJob {
@@ -699,7 +753,7 @@ type BackupJob struct {
 
 func (x *BackupJob) Reset() {
 	*x = BackupJob{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +765,7 @@ func (x *BackupJob) String() string {
 func (*BackupJob) ProtoMessage() {}
 
 func (x *BackupJob) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +778,7 @@ func (x *BackupJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJob.ProtoReflect.Descriptor instead.
 func (*BackupJob) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupJob) GetTo() string {
@@ -922,7 +976,7 @@ type Encryption struct {
 
 func (x *Encryption) Reset() {
 	*x = Encryption{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +988,7 @@ func (x *Encryption) String() string {
 func (*Encryption) ProtoMessage() {}
 
 func (x *Encryption) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1001,7 @@ func (x *Encryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Encryption.ProtoReflect.Descriptor instead.
 func (*Encryption) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Encryption) GetRecipients() []string {
@@ -978,7 +1032,7 @@ type BackupRound struct {
 
 func (x *BackupRound) Reset() {
 	*x = BackupRound{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1044,7 @@ func (x *BackupRound) String() string {
 func (*BackupRound) ProtoMessage() {}
 
 func (x *BackupRound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1057,7 @@ func (x *BackupRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRound.ProtoReflect.Descriptor instead.
 func (*BackupRound) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupRound) GetTimestamp() int64 {
@@ -1052,7 +1106,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1118,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1131,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -1133,7 +1187,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1199,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1212,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Actor) GetName() string {
@@ -1187,7 +1241,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1253,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1266,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -1252,7 +1306,7 @@ type SystemStatus struct {
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1318,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1331,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -1337,7 +1391,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1403,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1458,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1470,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,6 +1496,119 @@ func (x *SystemUpdate_Trim) GetPrefix() string {
 func (x *SystemUpdate_Trim) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+// Each mark says that the span could be read at a timestamp, at least so many nanoseconds ago.
+type Ages_Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Marks         []*Ages_Mark           `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ages_Span) Reset() {
+	*x = Ages_Span{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ages_Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ages_Span) ProtoMessage() {}
+
+func (x *Ages_Span) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ages_Span.ProtoReflect.Descriptor instead.
+func (*Ages_Span) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Ages_Span) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Ages_Span) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Ages_Span) GetMarks() []*Ages_Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+type Ages_Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Closed        int64                  `protobuf:"fixed64,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ages_Mark) Reset() {
+	*x = Ages_Mark{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ages_Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ages_Mark) ProtoMessage() {}
+
+func (x *Ages_Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ages_Mark.ProtoReflect.Descriptor instead.
+func (*Ages_Mark) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{6, 1}
+}
+
+func (x *Ages_Mark) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *Ages_Mark) GetAge() int64 {
+	if x != nil {
+		return x.Age
 	}
 	return 0
 }
@@ -1479,7 +1646,17 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1f\n" +
 	"\vleader_zone\x18\x04 \x01(\tR\n" +
 	"leaderZone\x12!\n" +
-	"\fexpire_after\x18\x05 \x01(\x03R\vexpireAfter\"m\n" +
+	"\fexpire_after\x18\x05 \x01(\x03R\vexpireAfter\"\xd8\x01\n" +
+	"\x04Ages\x12(\n" +
+	"\x05spans\x18\x01 \x03(\v2\x12.seam.v1.Ages.SpanR\x05spans\x12\x1a\n" +
+	"\brestored\x18\x02 \x01(\bR\brestored\x1aX\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12(\n" +
+	"\x05marks\x18\x03 \x03(\v2\x12.seam.v1.Ages.MarkR\x05marks\x1a0\n" +
+	"\x04Mark\x12\x16\n" +
+	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"m\n" +
 	"\x04Pins\x12 \n" +
 	"\x04pins\x18\x01 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x10R\ahorizon\x12)\n" +
@@ -1586,7 +1763,7 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 	return file_api_seampb_system_records_proto_rawDescData
 }
 
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_seampb_system_records_proto_goTypes = []any{
 	(*SystemRecord)(nil),      // 0: seam.v1.SystemRecord
 	(*SystemOp)(nil),          // 1: seam.v1.SystemOp
@@ -1594,41 +1771,46 @@ var file_api_seampb_system_records_proto_goTypes = []any{
 	(*ClusterSettings)(nil),   // 3: seam.v1.ClusterSettings
 	(*Policies)(nil),          // 4: seam.v1.Policies
 	(*Policy)(nil),            // 5: seam.v1.Policy
-	(*Pins)(nil),              // 6: seam.v1.Pins
-	(*Cursor)(nil),            // 7: seam.v1.Cursor
-	(*Pin)(nil),               // 8: seam.v1.Pin
-	(*BackupJobs)(nil),        // 9: seam.v1.BackupJobs
-	(*BackupJob)(nil),         // 10: seam.v1.BackupJob
-	(*Encryption)(nil),        // 11: seam.v1.Encryption
-	(*BackupRound)(nil),       // 12: seam.v1.BackupRound
-	(*AuditEntry)(nil),        // 13: seam.v1.AuditEntry
-	(*Actor)(nil),             // 14: seam.v1.Actor
-	(*SpanDelete)(nil),        // 15: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 16: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 17: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 18: seam.v1.SystemUpdate.Trim
+	(*Ages)(nil),              // 6: seam.v1.Ages
+	(*Pins)(nil),              // 7: seam.v1.Pins
+	(*Cursor)(nil),            // 8: seam.v1.Cursor
+	(*Pin)(nil),               // 9: seam.v1.Pin
+	(*BackupJobs)(nil),        // 10: seam.v1.BackupJobs
+	(*BackupJob)(nil),         // 11: seam.v1.BackupJob
+	(*Encryption)(nil),        // 12: seam.v1.Encryption
+	(*BackupRound)(nil),       // 13: seam.v1.BackupRound
+	(*AuditEntry)(nil),        // 14: seam.v1.AuditEntry
+	(*Actor)(nil),             // 15: seam.v1.Actor
+	(*SpanDelete)(nil),        // 16: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 17: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 18: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 19: seam.v1.SystemUpdate.Trim
+	(*Ages_Span)(nil),         // 20: seam.v1.Ages.Span
+	(*Ages_Mark)(nil),         // 21: seam.v1.Ages.Mark
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
 	2,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	17, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	18, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	18, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	19, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
 	5,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
-	8,  // 4: seam.v1.Pins.pins:type_name -> seam.v1.Pin
-	7,  // 5: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
-	10, // 6: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
-	12, // 7: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
-	12, // 8: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
-	7,  // 9: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
-	11, // 10: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
-	8,  // 11: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	10, // 12: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
-	5,  // 13: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	7,  // 14: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
+	9,  // 5: seam.v1.Pins.pins:type_name -> seam.v1.Pin
+	8,  // 6: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
+	11, // 7: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
+	13, // 8: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
+	13, // 9: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
+	8,  // 10: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
+	12, // 11: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
+	9,  // 12: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	11, // 13: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	5,  // 14: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	8,  // 15: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
+	21, // 16: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -1636,14 +1818,14 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

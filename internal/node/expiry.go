@@ -9,8 +9,9 @@ import (
 )
 
 func (n *Node) startExpiry() {
-	n.expiry.Config = expiry.Config{Client: n.client, Logger: n.cfg.Logger, View: n.expiryView, Aged: n.aged, Led: n.ledParts}
+	n.expiry.Config = expiry.Config{Client: n.client, Logger: n.cfg.Logger, View: n.expiryView, Witnessed: n.witnessed, Led: n.ledParts}
 	n.wg.Go(func() { n.expiry.Run(n.ctx) })
+	n.wg.Go(func() { n.expiry.KeepMarks(n.ctx) })
 }
 
 // expiryView goes by the wall clocks, since the cluster's own follows a range that was left in the future.
@@ -23,9 +24,9 @@ func (n *Node) expiryView() (*system.Copy, int64) {
 	return nil, 0
 }
 
-func (n *Node) aged(d time.Duration) int64 {
+func (n *Node) witnessed() time.Duration {
 	if in := n.instance.Load(); in != nil && !in.store.Ended() {
-		return in.store.Outlived(d)
+		return in.store.Witnessed()
 	}
 	return 0
 }

@@ -12,6 +12,8 @@ A clock that runs slow beside only one other machine holds the time back too. A 
 
 **The second fix.** That left a node that starts after the write, which has not seen the leap, and after its ten minutes took the stamp at its word. Now a node waits for the whole expiry, so every older key counts as written when it started.
 
-**What is left** costs only time. Nodes that restart more often than the expiry delete nothing. A range could log marks of witnessed time, as it does for request IDs, and those would outlast restarts.
+**The third fix.** A second reader showed that the second was not enough. It took the sweeper's own clock to be the one that gave the timestamp. Of five machines, two restart while cut off from the others, one with its clock a month behind.
+They are a range's majority, and its timestamps go on from its last write, which may be hours old. The other three see no leap. In the clocks' model, five seconds after the network healed, one of them called such a timestamp an hour old.
+Waiting for the whole expiry also stopped it for good where nodes restart more often. Both are gone with [marks of age](../decisions/expiry.md#marks-of-age), which rest on a read of the span and on no clock's reading.
 
-**The tests.** `TestNothingExpiresWhenASlowClockIsOutvoted` shows both measures in the clocks' model, and `TestNoKeyAgesByALeapOfTheClock` the sweeper. The mutants are `expiry-by-a-leap` and `expiry-after-a-start`. Neither has real nodes with a wrong clock.
+**The tests.** `TestNoKeyAgesByALeapOfTheClock`, `TestSpanIsMarkedOnlyOnceItHasBeenRead`, `TestStormsWithExpiry` and the scenario `expiry`, which has real nodes with a wrong clock. The mutants are those of R72.

@@ -32,7 +32,7 @@ The first design had turned the last one down, for two reasons that proved wrong
 4. A key that has a value declines it, as does one that it would write twice.
 5. Its outcome lists the keys, so a repeat returns them, and R32's proof asks about them.
 
-No range, stored lock or part has changed, so R25 to R33 hold as they did, and the model of sessions covers it. `TestStatementsComeOutInOrder` puts it through the simulator's storms, and the `replay` storms through real ones.
+No range, stored lock or part has changed, so R25 to R33 hold as they did, and the model of sessions covers it. [A model of the guesses](../../internal/testing/model/guesses/doc.go) lets two sessions lock any keys and choose any time. It has 1.4 and 1.6 million states, by number and by time, and each of seven guards is needed. It found nothing new. `TestStatementsComeOutInOrder` puts it through the simulator's storms, and the `replay` storms through real ones.
 
 A number takes 19 digits, so that a program can make the bound of a scan from a timestamp with no padding.
 

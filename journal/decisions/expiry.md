@@ -31,4 +31,27 @@ A new kind of step for a bounded add would also have been refused, but every tes
 | **Each leader's node scans the span, and deletes on a condition** | Chosen. It adds no entry, rule or format but the policy's field. |
 
 A pass reads every key of the span, so passes are a tenth of the expiry apart, and at most an hour. A deletion's deadline is the end of its policies' freshness, so a node that wakes from a pause cannot act on a policy that was dropped.
-The age goes by the vote of the wall clocks, and not by the cluster's clock, which follows a range that was left in the future. It must also have passed as [time that two machines witnessed](../bugs/expiry-by-a-leap.md). With three nodes on four crowded cores, 200,000 keys went in 10 s. It has not been run in the simulator, or with a wrong clock on real nodes.
+The age goes by the vote of the wall clocks, and not by the cluster's clock, which follows a range that was left in the future. With three nodes on four crowded cores, 200,000 keys went in 10 s.
+
+## Marks of age
+
+A timestamp cannot say how old a key is, since [the clock that gave it may have been behind](../bugs/expiry-by-a-leap.md). At first each node related its own clock to the time that it had witnessed, and waited for the whole expiry after a start.
+So a policy of 30 days never acted in a cluster that is patched weekly. And it could still act early, if other nodes had given the timestamp.
+
+| option | verdict |
+| --- | --- |
+| Save that relation of the cluster's clock to the time witnessed | No. A node's clock says nothing of the timestamps that a range behind a partition gives. The model finds that at once. |
+| Marks in each range's state, as request IDs have | No. Every idle range would log entries for ever, a merge would have to join two lists, and it is a new entry. |
+| Marks on each node's own disk | No. They would not follow a range's leader, or outlast a replaced disk. |
+| One count of elapsed time, which a node adds to on a condition | No. Each addition may be two seconds too long, so it would have to be rare or too slow. |
+| Marks of the whole keyspace from the cluster's start, so that a new policy finds old keys due | Not built. One lost range would stop them all, and an idle cluster would log them. |
+| **For each policy, timestamps at which its span was read, with their ages, in a system record** | Chosen. |
+
+"This span was read at T at least so long ago" stays true for ever. So the record needs no condition and no owner: any node may write it, late or twice, and each keeps the greatest age that it has learned.
+A node takes two seconds off whatever it learns, which is more than its monotonic clock can gain on another machine's. Without that, the gains add up as the ages pass from node to node.
+
+**The costs.** Keys that are there when a policy is set count as written then, where they used to go at once on a node that had been up long enough. Every key goes about three seconds later. While a policy exists, the first range logs an entry every one to five seconds.
+A restart of every node loses the outage, two seconds, and up to five that were not saved. The record has at most about 13 KiB and the spans' bounds, which is why only 64 spans may expire.
+
+**The checks.** [The model](../../internal/testing/model/ages/doc.go) has 412,000 states, and 942,000 where no store stays up for the key's life. Each of its six guards is needed. A first version had both at once, and 12 million.
+The simulator keeps the marks with the store's own code and holds each verdict to the true time, but does not run the sweeper's transaction. The scenario `expiry` does, on real nodes.

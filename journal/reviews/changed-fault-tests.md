@@ -2041,3 +2041,13 @@ A leader now tells the simulator the descriptor and the store of each early drop
 - Those keys have not been seen with three voters since. The simulator looks every 20 ms, so it could miss a shorter spell.
 
 `TestEarlyDropExcusesOnlyTheKeysThatItLeftShort` has the cases. Seeds 1 to 400, with 68 early drops and 1,619 rehearsals, all pass, and so do the simulator's tests and scripts.
+
+## Expiry goes by marks
+
+Their author changed these with the rule (R72). No second reader has judged them yet.
+
+| test | change |
+| --- | --- |
+| `TestNothingExpiresWhenASlowClockIsOutvoted` | Its last part tested `Outlived`, which is gone. `TestStormsWithExpiry`, the model of ages and the scenario `expiry` hold the marks to the true time. Its mutant `expiry-after-a-start` went with it. |
+| `TestKeysExpireAndNeverEarly` | Keys are now due about three seconds later, so its writers wait 1 to 6 s in place of 1 to 2, and still race the deletion. Its limits are the same. |
+| `TestNoKeyAgesByALeapOfTheClock`, `TestPausedSweeperDeletesNothingThatIsNoLongerDue` | They give the sweeper a saved mark in place of a stub of `Aged`. They assert the same. |

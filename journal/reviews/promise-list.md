@@ -76,7 +76,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P240 | A condition on the commit time holds exactly if the transaction's timestamp passes it, and no add leaves a total above its `max`. A `balanced` transaction whose adds do not sum to 0 changes nothing. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestCommitTimeDecidesATransaction`*, *`TestMaxAndBalanceKeepTheBooks`* |
 | P241 | A computed key has its own transaction's sequence number or timestamp, overwrites nothing, stays within the caller's certificate, and is the same in every repeat's answer. | `replay`; *`TestStatementsComeOutInOrder`*, *`TestComputedKeysSortAndNeverOverwrite`*, *`TestComputedKeyStaysWithinTheCertificate`* |
 | P242 | No node ignores a `max`, a commit time or a computed key. Until `seam upgrade` they are refused. | `upgrade`; *`TestNewGuardsAwaitTheUpgrade`* |
-| P243 | A capture and the release of an expired hold never get the same money. | The packages' tests |
+| P243 | A capture and the release of an expired hold never get the same money. | `cards`; the packages' tests |
 | P244 | A transaction of 8,192 keys happens wholly or not at all. A wide add is exact to 128 bits, and no other add takes or returns a total beyond 64. | *`TestPayrollIsOneTransaction`*, *`TestWideAddsHave128Bits`*, *`TestStatementsComeOutInOrder`* |
 
 ## HTTP and gRPC
@@ -224,6 +224,6 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P293 | After the loss of any two of five or more machines, settings change, a bystander can be drained, and a new node gets ready. | *`TestLostRangeHoldsUpNoBystander`* |
 | P294 | A distant zone leads the spans whose policy names it. A zone that is away is not copied for twelve times `node.dead-after`. | *`TestDistantRegionLeadsOnlyIfAskedAndWell`*, *`TestRegionThatIsAwayIsNotCopied`* |
 | P276 | `range.max-bytes` holds among any number of ranges if it is set. Consistency checks read under 20 MB a second on a node. | *`TestRangesGrowWithTheirNumberUnlessTheLimitIsSet`*, *`TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns`*. No run has had such a node. |
-| P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | *`TestKeysExpireAndNeverEarly`*, *`TestNoKeyAgesByALeapOfTheClock`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
+| P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | `expiry`; *`TestStormsWithExpiry`*, *`TestKeysExpireAndNeverEarly`*, *`TestNoKeyAgesByALeapOfTheClock`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
 | P305 | `seam certs list` shows each certificate once, with its true state. A node warns before a caller's certificate expires. | *`TestListShowsEachCertificateOnceEvenIfItsFolderIsGone`*, *`TestCallerCountsUntilItRenewsOrStaysAwayOrIsRevoked`* |

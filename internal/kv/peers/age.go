@@ -110,12 +110,3 @@ func (t *Table) Expired(keep time.Duration) int64 {
 	}
 	return t.Ago(keep)
 }
-
-// Outlived returns a time such that whatever was stamped by then is surely so old, or 0.
-// A stamp from before the store started may have been any way behind, so it counts as made at the start.
-func (t *Table) Outlived(d time.Duration) int64 {
-	if t.clock.last.Load().witnessed < d {
-		return 0
-	}
-	return t.Ago(d)
-}

@@ -145,14 +145,6 @@ func TestNothingExpiresWhenASlowClockIsOutvoted(t *testing.T) {
 			t.Errorf("store %d takes a minute for an hour", s.self)
 		}
 	}
-	for age := time.Minute; age <= time.Hour+5*time.Minute; age += 8 * time.Minute { // the third has seen no leap
-		for _, s := range w.stores {
-			if outlived := s.Outlived(time.Hour) >= stamped; outlived != (age > time.Hour) {
-				t.Errorf("after %v, that store %d calls it an hour old is %v", age, s.self, outlived)
-			}
-		}
-		w.run(8 * time.Minute)
-	}
 }
 
 func TestFastClockGivesWayAsSoonAsItHearsAnother(t *testing.T) {

@@ -33,8 +33,8 @@ func (s *Store) Time() (now int64, sure bool) { return s.env.Peers.Time() }
 // WallTime is that of peers.Table.
 func (s *Store) WallTime() (walls int64, sure bool) { return s.env.Peers.WallTime() }
 
-// Outlived is that of peers.Table.
-func (s *Store) Outlived(d time.Duration) int64 { return s.env.Peers.Outlived(d) }
+// Witnessed is that of peers.Table.
+func (s *Store) Witnessed() time.Duration { return s.env.Peers.Witnessed() }
 
 // LatestWallTime is that of peers.Table.
 func (s *Store) LatestWallTime() (latest int64, sure bool) { return s.env.Peers.LatestWallTime() }

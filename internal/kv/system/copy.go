@@ -44,6 +44,8 @@ type Copy struct {
 	Backups  []*seampb.BackupJob
 	// Lacking keeps the history that backups have had to leave for later.
 	Lacking Cursors
+	// Ages is read through [Marks].
+	Ages *seampb.Ages
 	// Compacted is the revision before which the etcd API serves no history.
 	Compacted int64
 	// Restored says that a replica which knows of no restore has missed one.
@@ -63,15 +65,16 @@ func Decode(r Records) (*Copy, error) {
 		policies seampb.Policies
 		pins     seampb.Pins
 		backups  seampb.BackupJobs
+		ages     seampb.Ages
 	)
 	if err := errors.Join(settings.UnmarshalVT(r.Get(SettingsKey)), policies.UnmarshalVT(r.Get(PoliciesKey)), pins.UnmarshalVT(r.Get(PinsKey)),
-		backups.UnmarshalVT(r.Get(BackupsKey))); err != nil {
+		backups.UnmarshalVT(r.Get(BackupsKey)), ages.UnmarshalVT(r.Get(AgesKey))); err != nil {
 		return nil, err
 	}
 	compacted, _ := binary.Varint(r.Get(CompactedKey))
 	c := &Copy{
 		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Cursors: pins.Cursors, Horizon: pins.Horizon, Backups: backups.Jobs,
-		Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
+		Ages: &ages, Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
 	}
 	c.Lacking = c.lacking()
 	return c, nil

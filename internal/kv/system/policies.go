@@ -23,10 +23,14 @@ const PoliciesKey = "policies"
 // MaxPolicyBytes keeps the record small, since every poll brings it.
 const MaxPolicyBytes = 16 << 10
 
+// MaxExpiries bounds the policies that have an expiry, and so the record of their marks.
+const MaxExpiries = 64
+
 // The reasons for which policies are not set or dropped.
 var (
 	ErrNoPolicy        = errors.New("no policy has any key of that span")
 	ErrTooManyPolicies = fmt.Errorf("the policies would take more than %d KiB: drop some, or give them shorter bounds", MaxPolicyBytes>>10)
+	ErrTooManyExpiries = fmt.Errorf("keys can expire in %d spans at most", MaxExpiries)
 )
 
 // Policies are in key order, and do not overlap. They are never modified.
@@ -110,6 +114,10 @@ func sayTheSame(a, b *seampb.Policy) bool {
 // Clear is the change that takes keys out of every policy.
 func Clear(p *seampb.Policy) { p.Replicas, p.LeaderZone, p.ExpireAfter = 0, "", 0 }
 
+func (ps Policies) expiring() Policies {
+	return slices.DeleteFunc(slices.Clone(ps), func(p *seampb.Policy) bool { return p.ExpireAfter <= 0 })
+}
+
 // At returns the policy of a key, or nil.
 func (ps Policies) At(key []byte) *seampb.Policy {
 	if own := ps.within(keys.Only(key)); len(own) > 0 {
@@ -142,6 +150,8 @@ func (c *Copy) SetPolicies(ps Policies) (*seampb.SystemUpdate_Put, error) {
 	record := wire.Encode(&seampb.Policies{Policies: ps})
 	if len(record) > MaxPolicyBytes {
 		return nil, ErrTooManyPolicies
+	} else if len(ps.expiring()) > MaxExpiries {
+		return nil, ErrTooManyExpiries
 	}
 	return c.Records.Replace(PoliciesKey, record), nil
 }

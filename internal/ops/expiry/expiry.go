@@ -2,7 +2,7 @@
 //
 // An expiry is an ordinary transaction, so no read, feed or backup depends on a clock. It deletes a key only if that is
 // as the scan found it, and commits only while the copy of the policies that it went by is fresh. So it is harmless
-// for two nodes to sweep one range, or for one to be paused.
+// for two nodes to sweep one range, or for one to be paused. A key must be old both by the wall clocks and by [system.Marks].
 package expiry
 
 import (
@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,8 @@ type Config struct {
 	Logger *slog.Logger
 	// View returns the node's copy of the policies, or nil unless that is fresh and most of the machines' clocks agree on the time.
 	View func() (c *system.Copy, now int64)
-	// Aged returns a time such that whatever the cluster's clock stamped before it is so old, even if that clock has since leapt.
-	Aged func(time.Duration) int64
+	// Witnessed is that of the node's store, or 0.
+	Witnessed func() time.Duration
 	// Led returns the parts of a span whose ranges the node seems to lead.
 	Led func(keys.Span) []keys.Span
 }
@@ -45,6 +46,9 @@ type Sweeper struct {
 	Config
 	// Expired counts the keys that it has deleted.
 	Expired atomic.Uint64
+
+	mu    sync.Mutex
+	marks system.Marks
 }
 
 // An errand is a policy as it stands, so that a change to one is seen to at once.
@@ -58,7 +62,7 @@ type progress struct {
 	failing bool
 }
 
-// Run sweeps until ctx ends.
+// Run sweeps until ctx ends. KeepMarks must run beside it.
 func (s *Sweeper) Run(ctx context.Context) {
 	var known map[errand]progress
 	for sleep.About(ctx, leastPeriod/2) {
@@ -120,9 +124,10 @@ func (s *Sweeper) expire(ctx context.Context, items []client.Item) (rest []clien
 	if c == nil {
 		return nil, errStale
 	}
-	items = slices.DeleteFunc(items, func(item client.Item) bool {
-		after := c.Policies.At(item.Key).GetExpireAfter()
-		return after <= 0 || now-item.Modified < after || item.Modified > s.Aged(time.Duration(after))
+	s.withMarks(c, func(witnessed time.Duration) {
+		items = slices.DeleteFunc(items, func(item client.Item) bool {
+			return item.Modified > s.marks.Outlived(item.Key, witnessed) || now-item.Modified < c.Policies.At(item.Key).GetExpireAfter()
+		})
 	})
 	txn, n := client.NewTxn().Counted(), 0
 	for size := 0; n < min(len(items), batchKeys) && size < batchBytes; n++ {

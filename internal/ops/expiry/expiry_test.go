@@ -15,6 +15,7 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/expiry"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -42,6 +43,20 @@ func setExpiry(ctx context.Context, cluster *testcluster.Cluster, after time.Dur
 	return err
 }
 
+// sweeperOf returns one that leads every range, and has only just started.
+func sweeperOf(c *client.Client) *expiry.Sweeper {
+	return &expiry.Sweeper{Config: expiry.Config{
+		Client: c, Logger: slog.New(slog.DiscardHandler),
+		Witnessed: func() time.Duration { return 0 }, Led: func(all keys.Span) []keys.Span { return []keys.Span{all} },
+	}}
+}
+
+// markedCopy lets every key expire after a minute, and has a mark that is an hour old.
+func markedCopy(closed, freshUntil int64) *system.Copy {
+	marks := []*seampb.Ages_Mark{{Closed: closed, Age: int64(time.Hour)}}
+	return &system.Copy{Policies: system.Policies{{ExpireAfter: int64(time.Minute)}}, Ages: &seampb.Ages{Spans: []*seampb.Ages_Span{{Marks: marks}}}, FreshUntil: freshUntil}
+}
+
 // Keys are written again at about the moment when they are due, and a node dies meanwhile.
 func TestKeysExpireAndNeverEarly(t *testing.T) {
 	const many, busy = 3000, 50
@@ -59,7 +74,7 @@ func TestKeysExpireAndNeverEarly(t *testing.T) {
 	for i := range busy {
 		writers.Go(func() {
 			for range 3 {
-				time.Sleep(time.Second + rand.N(time.Second))
+				time.Sleep(time.Second + rand.N(time.Second+2*peers.Overrun))
 				if _, err := c.Put(ctx, fmt.Appendf(nil, "s/%04d", i*many/busy), nil); err != nil {
 					t.Error(err)
 				}
@@ -100,9 +115,7 @@ func TestPausedSweeperDeletesNothingThatIsNoLongerDue(t *testing.T) {
 			_, err := c.Commit(ctx, client.NewTxn().Put([]byte("a"), nil).Put([]byte("b"), nil))
 			must(t, err)
 			now, sweeps, paused := c.Now()+int64(time.Hour), 0, false
-			held := &system.Copy{Policies: system.Policies{{ExpireAfter: int64(time.Minute)}}, FreshUntil: now}
-			s := &expiry.Sweeper{Config: expiry.Config{Client: c, Logger: slog.New(slog.DiscardHandler)}}
-			s.Aged = func(d time.Duration) int64 { return now - int64(d) }
+			s, held := sweeperOf(c), markedCopy(now, now)
 			s.Led = func(all keys.Span) []keys.Span {
 				sweeps++
 				return []keys.Span{all}
@@ -140,19 +153,54 @@ func TestNoKeyAgesByALeapOfTheClock(t *testing.T) {
 	_, err = c.Put(ctx, []byte("b"), nil)
 	must(t, err)
 	now := c.Now() + int64(time.Hour)
-	s := &expiry.Sweeper{Config: expiry.Config{Client: c, Logger: slog.New(slog.DiscardHandler)}}
-	s.Aged = func(time.Duration) int64 { return old.Timestamp }
-	s.Led = func(all keys.Span) []keys.Span { return []keys.Span{all} }
+	s := sweeperOf(c)
 	s.View = func() (*system.Copy, int64) {
 		if s.Expired.Load() > 0 {
 			stop()
 		}
-		return &system.Copy{Policies: system.Policies{{ExpireAfter: int64(time.Minute)}}, FreshUntil: now}, now
+		return markedCopy(old.Timestamp, now), now
 	}
 	s.Run(ctx)
 	page, err := c.Scan(t.Context(), nil, nil)
 	if must(t, err); len(page.Items) != 1 || string(page.Items[0].Key) != "b" {
 		t.Errorf("the keys left are %v", page.Items)
+	}
+}
+
+// Nodes that are cut off may go on with a clock that is behind. So a time that no range has closed says nothing of a key's age.
+func TestSpanIsMarkedOnlyOnceItHasBeenRead(t *testing.T) {
+	cluster, c := start(t, testcluster.Config{Nodes: 1})
+	_, err := c.Put(t.Context(), []byte("a"), nil)
+	must(t, err)
+	cluster.Kill(0)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	now := c.Now() + int64(time.Hour)
+	held := &system.Copy{Policies: system.Policies{{ExpireAfter: int64(time.Minute)}}, FreshUntil: now}
+	s, rounds := sweeperOf(c), 0
+	s.View = func() (*system.Copy, int64) {
+		if rounds++; rounds == 2 {
+			stop()
+			return nil, 0
+		}
+		return held, now
+	}
+	s.KeepMarks(ctx)
+
+	cluster.Restart(0)
+	ctx, stop = context.WithCancel(t.Context())
+	defer stop()
+	_, err = c.Get(ctx, []byte("a"))
+	must(t, err)
+	s.Witnessed, rounds = func() time.Duration { return time.Hour }, 0
+	s.View = func() (*system.Copy, int64) {
+		if rounds++; rounds == 3 { // after one sweep
+			stop()
+		}
+		return held, now
+	}
+	if s.Run(ctx); s.Expired.Load() > 0 {
+		t.Error("the key has expired")
 	}
 }
 

@@ -23,8 +23,8 @@ var layers = strings.Fields(`base api cluster txn storage kv net membership clie
 
 // core is what the simulator runs. Each package may import only those before it.
 var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepage base/prefetch base/keys base/memory api/seampb txn/cell txn/steps txn/recovery kv/arena client/retry client/idle client/scan client/feed
-	txn/plan client/witness base/settings kv/wire cluster/quorum cluster/directory cluster/placement kv/system ops/health
-	membership/inquiry kv/peers txn/coordinator storage/pagecache storage/logparity storage/enginefs storage/offheap storage/pointread
+	txn/plan client/witness base/settings kv/wire cluster/quorum cluster/directory cluster/placement kv/peers kv/system ops/health
+	membership/inquiry txn/coordinator storage/pagecache storage/logparity storage/enginefs storage/offheap storage/pointread
 	storage/valuefile storage/buffer storage/mvcc txn/locks kv/eval kv/snapshot/staging storage/raftlog kv/storeenv kv/rangestate kv/legacy/internal/oldpb
 	kv/legacy/internal/oldholds kv/legacy/internal/oldeval kv/legacy kv/raftgroup storage/backup kv/salvage kv/controller
 	kv/replica/lifecycle kv/replica/apply kv/replica/consistency kv/replica/admission kv/replica kv/readindex kv/snapshot/transfer

@@ -127,6 +127,7 @@ var Scenarios = []Scenario{
 	// Transactions. Every storm has them too.
 	{"bank", System, oneSize(bankScript()), "crowded transactions alone, in a storm with the smallest settings"},
 	{"bank-load", System, oneSize(bankLoadScript(false)), "seam bench transfers balances its books through a storm"},
+	{"cards", Quick, cardsScript, "holds of 128 bits are captured, voided and released beside payrolls, in a storm; a feed over HTTP has just what was answered"},
 	{"bank-spread", Manual, oneSize(bankScript(alwaysSpread)), "bank, while every node coordinates"},
 	{"bank-load-spread", Manual, oneSize(bankLoadScript(true)), "bank-load with a fee, while every node coordinates"},
 	{"span-queues", Quick, spanQueuesScript, "transactions queue for spans that are being split and scanned, over prompt links and slow ones"},
@@ -162,6 +163,7 @@ var Scenarios = []Scenario{
 	// Clocks.
 	{"clocks", Manual, oneSize(clockScript(someClocks)), "clocks jump by an hour, both ways (needs Go and the source)"},
 	{"clocks-all", Manual, oneSize(clockScript(allClocks)), "the same with every clock at once, so that the cluster's follows"},
+	{"expiry", Quick, expiryScript, "keys expire though no node stays up for their life, and never early; at full size, beside a wrong clock (needs Go)"},
 	{"clocks-storm", Manual, oneSize(clockStorm()), "a storm with one clock wrong by years, also at start-up, while request IDs expire"},
 }
 

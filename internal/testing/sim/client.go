@@ -232,6 +232,7 @@ func (call *Call) finish(response *seampb.Response) {
 	case call.write == nil, call.repeats && response.Error != nil:
 	case response.Error == nil:
 		c.counts.Writes++
+		c.notePut(call)
 		if err := call.write.Accepted(response); err != nil {
 			c.Failf("%s: %w", fields(call.Request), err)
 		}

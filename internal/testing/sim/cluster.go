@@ -68,6 +68,8 @@ type Config struct {
 	//
 	// See journal/decisions/five-replicas.md.
 	Policies bool
+	// Expiry has them poll too, and keep the marks by which keys expire.
+	Expiry bool
 	// Farewells has the storms stop nodes cleanly too.
 	//
 	// See journal/decisions/farewells.md.
@@ -155,6 +157,8 @@ type Cluster struct {
 	// panicked means that a store's locks may be held, so it cannot be closed.
 	panicked bool
 
+	// ages is what the marks of expiry are held to.
+	ages ageWatch
 	// keepsPolicies is set while no workload may change them.
 	keepsPolicies bool
 	// young is set during a storm that began with too few nodes to lose one.

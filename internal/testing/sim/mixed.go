@@ -15,7 +15,7 @@ const FirstOldestSeed = 100_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread, farewells, regions bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread, farewells, regions, expiry bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -52,6 +52,8 @@ func mixOf(seed uint64) mix {
 		return farewellMixes[seed%uint64(len(farewellMixes))]
 	case seed/1e9 == FirstRegionSeed/1e9:
 		return regionMixes[seed%uint64(len(regionMixes))]
+	case seed/1e9 == FirstExpirySeed/1e9:
+		return mix{expiry: true, clock: seed%4 != 0, transactions: seed%3 == 0}
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
@@ -81,6 +83,9 @@ func (m mix) configure(config Config) Config {
 	}
 	if config.Farewells = m.farewells; m.farewells && config.Seed%4 != 0 { // most have enough nodes for three keepers
 		config.Nodes = max(config.Nodes, 4)
+	}
+	if config.Expiry = m.expiry; m.expiry { // a lone machine has no second clock
+		config.Nodes = max(config.Nodes, placement.Replication)
 	}
 	if m.policies {
 		config = withPolicies(config)

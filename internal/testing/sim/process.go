@@ -102,7 +102,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
 		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
-		Recoverer: recovery.New(recovering{p.coordinator}), Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies,
+		Recoverer: recovery.New(recovering{p.coordinator}), Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies || c.config.Expiry,
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil }, Farewell: proof,
 	}
 	p.versions = storeenv.Versions{Newest: cmp.Or(n.build, c.config.Build, version.Newest), Cluster: p.clusterVersion}
@@ -140,6 +140,9 @@ func (n *Node) start(halted []*store.ReplicaError) {
 		}
 		if config.SystemPolled {
 			p.after(0, otherWork, p.poll)
+		}
+		if c.config.Expiry {
+			p.after(0, otherWork, (&marker{process: p}).step)
 		}
 		if c.config.Damage {
 			p.after(parityEvery, otherWork, p.saveParity)

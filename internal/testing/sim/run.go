@@ -71,7 +71,7 @@ func Run(seed uint64, log Log) Result {
 
 func (c *Cluster) runStorm(s *storm, length time.Duration) {
 	defer c.catch()
-	if c.config.Pins { // history is kept for ten seconds at least
+	if c.config.Pins || c.config.Expiry { // history is kept for ten seconds at least, and some keys for longer
 		length += 20 * time.Second
 	}
 	w := newWorkload(c)

@@ -65,6 +65,9 @@ func (w *workload) start() {
 	if w.c.config.Policies && !w.c.keepsPolicies {
 		w.startPolicies()
 	}
+	if w.c.config.Expiry {
+		w.startExpiry()
+	}
 	if w.c.config.WrongClock {
 		w.repeat(time.Second, w.pushTime)
 	}

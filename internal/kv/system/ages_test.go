@@ -1,0 +1,150 @@
+package system
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/peers"
+)
+
+// A marking is one store at a time that keeps the marks. Its timestamps are the true time.
+type marking struct {
+	t              *testing.T
+	records        Records
+	marks          Marks
+	now, witnessed time.Duration
+}
+
+func (m *marking) copy() *Copy {
+	c, err := Decode(m.records)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	return c
+}
+
+func (m *marking) apply(put *seampb.SystemUpdate_Put) {
+	m.records, _ = m.records.Apply(&seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{put}})
+}
+
+func (m *marking) expire(start, end string, after time.Duration) error {
+	c := m.copy()
+	put, err := c.SetPolicies(c.Policies.Edit(keys.Span{Start: []byte(start), End: []byte(end)}, func(p *seampb.Policy) { p.ExpireAfter = int64(after) }))
+	if err == nil {
+		m.apply(put)
+	}
+	return err
+}
+
+func (m *marking) run(d time.Duration) {
+	for end := m.now + d; m.now < end; {
+		m.now, m.witnessed = m.now+time.Second, m.witnessed+time.Second
+		m.marks.Learn(m.copy(), m.witnessed)
+		for _, span := range m.marks.Wanted(m.witnessed) {
+			m.marks.Add(span, int64(m.now), m.witnessed)
+		}
+		m.records, _ = m.records.Apply(m.marks.Save(m.witnessed))
+	}
+}
+
+func (m *marking) restart() { m.marks, m.witnessed = Marks{}, 0 }
+
+// youngestDue is the age of the latest version that may go.
+func (m *marking) youngestDue(key string) time.Duration {
+	return m.now - time.Duration(m.marks.Outlived([]byte(key), m.witnessed))
+}
+
+func (m *marking) expect(key string, least, most time.Duration) {
+	m.t.Helper()
+	if age := m.youngestDue(key); age < least || age > most {
+		m.t.Fatalf("after %v, %q is due at an age of %v, and not of %v to %v", m.now, key, age, least, most)
+	}
+}
+
+func TestAgesOutlastRestarts(t *testing.T) {
+	m := &marking{t: t}
+	_ = m.expire("a", "b", time.Hour)
+	for range 40 {
+		m.restart()
+		m.run(2 * time.Minute)
+		m.expect("a", min(m.now, time.Hour), time.Hour+7*time.Minute)
+		m.expect("b", m.now, m.now)
+	}
+	for range 1000 { // so short a life must not take away what others have saved
+		m.restart()
+		m.run(time.Second)
+	}
+	m.expect("a", time.Hour, time.Hour+7*time.Minute+1000*time.Second)
+}
+
+// Each store in turn gains all that it may, just after it has learned the marks.
+func TestWhatClocksGainDoesNotAddUp(t *testing.T) {
+	m := &marking{t: t}
+	_ = m.expire("a", "b", time.Minute)
+	for range 100 {
+		m.restart()
+		m.run(time.Second)
+		m.witnessed += peers.Overrun
+		for range 1 + rand.N(10) {
+			m.run(time.Second)
+			m.expect("a", min(m.now, time.Minute), 10*time.Minute)
+		}
+	}
+}
+
+func TestMarksServeOnlyTheKeysThatWereRead(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		m := &marking{t: t}
+		_, _ = m.expire("b", "d", time.Minute), m.expire("x", "y", time.Minute)
+		m.run(2 * time.Minute)
+		if _, _ = m.expire("c", "d", 30*time.Second), m.expire("y", "z", time.Minute); restarted {
+			m.restart()
+		}
+		m.run(2 * peers.Overrun)
+		m.expect("b", time.Minute, time.Minute+15*time.Second)
+		m.expect("c", 30*time.Second, 45*time.Second)
+		m.expect("y", m.now, m.now)
+
+		m.marks.Add(keys.Span{Start: []byte("x"), End: []byte("y")}, int64(time.Hour), m.witnessed+time.Second)
+		if closed := m.marks.Outlived([]byte("y"), m.witnessed+time.Hour); closed > int64(m.now) {
+			t.Errorf("a read of other keys has marked y at %d", closed)
+		}
+	}
+}
+
+func TestRestoreEndsTheMarks(t *testing.T) {
+	m := &marking{t: t}
+	_ = m.expire("a", "b", time.Minute)
+	m.run(2 * time.Minute)
+	m.apply(m.records.Replace(RestoredKey, []byte{1}))
+	m.run(time.Minute)
+	m.expect("a", m.now, m.now)
+	m.restart()
+	m.run(15 * time.Second)
+	m.expect("a", time.Minute, time.Minute+15*time.Second)
+}
+
+func TestRecordOfAgesIsSmallAndGoesWithThePolicies(t *testing.T) {
+	m := &marking{t: t}
+	_ = m.expire("", "", 2*time.Minute)
+	m.run(3 * time.Minute)
+	for i := 1; i <= MaxExpiries; i++ {
+		if err := m.expire(fmt.Sprint(100+i), "", 2*time.Minute+time.Duration(i)); (err == nil) != (i < MaxExpiries) {
+			t.Fatalf("policy %d: %v", i+1, err)
+		}
+	}
+	for range 200 {
+		if m.run(time.Second); len(m.records.Get(AgesKey)) > 14<<10 {
+			t.Fatalf("the record has %d bytes", len(m.records.Get(AgesKey)))
+		}
+	}
+	m.expect("130", 2*time.Minute, 2*time.Minute+40*time.Second)
+	_ = m.expire("", "", 0)
+	if m.run(saveEvery); m.records.Get(AgesKey) != nil || m.marks.Save(m.witnessed+time.Hour) != nil {
+		t.Error("the record outlasts the policies, or is still being written")
+	}
+}
