@@ -48,6 +48,8 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [scan-buffers](decisions/scan-buffers.md) | What bounds the blocks that running scans hold? |
 | [credentials](decisions/looking-after-credentials.md) | How are certificates listed and renewed in time, and when is a role used for S3? |
 | [access](decisions/access.md) | Who may do what, and how does trust end? |
+| [append-only](decisions/append-only.md) | How can a certificate pay, and never rewrite the journal? |
+| [encryption](decisions/encryption.md) | How are backups encrypted, if the nodes must check them and have no key? |
 | [upgrades](decisions/upgrades.md) | How does a cluster move to a new format? |
 | [dropping-a-release](decisions/dropping-a-release.md) | How does a release stop being a peer? |
 | [old-folders](decisions/old-folders.md) | How do the folders of 9dd52c34 open for ever? |

@@ -18,6 +18,14 @@ echo "restore: $restore s. $(grep ^Restored "$data/restore.log")"
 rm -r "$files/old"
 backup=$({ time "$seam" backup --to "$files/new" >"$data/backup.log" 2>&1; } 2>&1)
 echo "backup: $backup s, to $(du -sh "$files" | cut -f1) of files"
+# With RECIPIENT and IDENTITY, it then times encrypted backups and clear ones in turn.
+for round in ${RECIPIENT:+1 2 3}; do
+	sealed=$({ time "$seam" backup --to "$files/sealed$round" --pin 0 --encrypt-to "$RECIPIENT" >"$data/backup.log" 2>&1; } 2>&1)
+	"$seam" backup verify "$files/sealed$round" --identity "$IDENTITY" >"$data/backup.log" 2>&1
+	clear=$({ time "$seam" backup --to "$files/clear$round" --pin 0 >"$data/backup.log" 2>&1; } 2>&1)
+	echo "encrypted: $sealed s, $(du -sk "$files/sealed$round" | cut -f1) KiB; clear: $clear s, $(du -sk "$files/clear$round" | cut -f1) KiB"
+	rm -r "$files/sealed$round" "$files/clear$round"
+done
 after=$("$data/accounts" "$files/new")
 if [[ $after != "$before" ]]; then
 	echo "WRONG: the files had $before, and now have $after"

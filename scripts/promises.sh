@@ -3,7 +3,7 @@
 #
 #   promises.sh OUT [LANE...]
 #
-# The lanes are storms, replays, disks, scenarios, salvages, callers, loads, fives, backups, feeds, spreads, farewells and wide.
+# The lanes are storms, replays, disks, scenarios, salvages, callers, loads, fives, backups, encrypted, feeds, spreads, farewells and wide.
 # They run side by side, and each takes up to twelve minutes on four cores, but for wide.
 # That takes three, and its 27 nodes need many idle cores.
 # Run it from the project's root. The lanes disks and fives need root,
@@ -12,7 +12,7 @@ set -eu
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-(($# > 0)) || set -- storms replays disks scenarios salvages callers loads fives backups feeds spreads farewells wide
+(($# > 0)) || set -- storms replays disks scenarios salvages callers loads fives backups encrypted feeds spreads farewells wide
 go build -o "$out/bin/" ./cmd/seam ./cmd/seam-chaos
 "$out/bin/seam" certs --dir "$out/certs" localhost >/dev/null
 
@@ -92,6 +92,11 @@ farewells() {
 	play rolling scenario rolling
 }
 
+encrypted() {
+	for name in backup backup-places backup-partial salvage-two-of-five; do play "$name-encrypted" scenario "$name" --encrypt; done
+	replay restored-encrypted --nodes 4 --duration 80s --backup --encrypt --odd-keys --faults hail,long-pause,partition,reboot-all,wipe
+}
+
 wide() { play wide scenario wide; }
 
 salvages() {
@@ -104,7 +109,7 @@ salvages() {
 
 callers() {
 	replay pins --nodes 4 --duration 2m --pins --faults hail,restore,wipe,reboot-all,replace,clock-one,long-pause,partition
-	for name in access intruder forger; do play "$name" scenario "$name"; done
+	for name in access append-only intruder forger; do play "$name" scenario "$name"; done
 }
 
 loads() {

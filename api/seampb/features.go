@@ -8,10 +8,10 @@ import "slices"
 // WhyNotUpgraded refuses a request that needs cluster version 4.
 const WhyNotUpgraded = "a condition on the commit time, a maximum, a computed key or a wide add needs release 0.4 on every node, and then \"seam upgrade\""
 
-// HasCeiling reports whether some mutation of the write has one, and so needs cluster version 4.
-func (w *Write) HasCeiling() bool {
+// NeedsVersionFour reports whether some mutation of the write has a ceiling, or creates.
+func (w *Write) NeedsVersionFour() bool {
 	for m := w.GetMutation(); m != nil; m = m.Otherwise {
-		if m.Ceiling != nil {
+		if m.Ceiling != nil || m.Creates {
 			return true
 		}
 	}

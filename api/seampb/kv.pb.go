@@ -1316,7 +1316,9 @@ type Mutation struct {
 	Conditions []*Condition `protobuf:"bytes,6,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Otherwise  *Mutation    `protobuf:"bytes,7,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
 	// An ADD whose total would be higher changes nothing, and sets above_ceiling. It needs cluster version 4.
-	Ceiling       *int64 `protobuf:"zigzag64,8,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
+	Ceiling *int64 `protobuf:"zigzag64,8,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
+	// A PUT that finds a value is declined as APPEND_ONLY. A node sets it for a certificate, so it is no part of what a request ID names. It needs cluster version 4.
+	Creates       bool `protobuf:"varint,9,opt,name=creates,proto3" json:"creates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1407,13 @@ func (x *Mutation) GetCeiling() int64 {
 		return *x.Ceiling
 	}
 	return 0
+}
+
+func (x *Mutation) GetCreates() bool {
+	if x != nil {
+		return x.Creates
+	}
+	return false
 }
 
 type Read struct {
@@ -2254,6 +2263,8 @@ type Error struct {
 	Reused bool `protobuf:"varint,150,opt,name=reused,proto3" json:"reused,omitempty"`
 	// With INVALID_ARGUMENT: the key's value did not allow the write. That is an answer, which has its timestamp.
 	Declined Decline_Reason `protobuf:"varint,152,opt,name=declined,proto3,enum=seam.v1.Decline_Reason" json:"declined,omitempty"`
+	// With APPEND_ONLY: the key.
+	Existing []byte `protobuf:"bytes,153,opt,name=existing,proto3" json:"existing,omitempty"`
 	// With UNAVAILABLE: the transaction should wait until the range of this key answers.
 	WaitsFor []byte `protobuf:"bytes,151,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	// The node does not coordinate transactions for now. Another may.
@@ -2334,6 +2345,13 @@ func (x *Error) GetDeclined() Decline_Reason {
 		return x.Declined
 	}
 	return Decline_UNSPECIFIED
+}
+
+func (x *Error) GetExisting() []byte {
+	if x != nil {
+		return x.Existing
+	}
+	return nil
 }
 
 func (x *Error) GetWaitsFor() []byte {
@@ -3599,7 +3617,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aSubject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
-	"\aeffects\x18\x03 \x01(\fR\aeffects\"\xf5\x02\n" +
+	"\aeffects\x18\x03 \x01(\fR\aeffects\"\x8f\x03\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3610,7 +3628,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"conditions\x18\x06 \x03(\v2\x12.seam.v1.ConditionR\n" +
 	"conditions\x12/\n" +
 	"\totherwise\x18\a \x01(\v2\x11.seam.v1.MutationR\totherwise\x12\x1d\n" +
-	"\aceiling\x18\b \x01(\x12H\x01R\aceiling\x88\x01\x01\"J\n" +
+	"\aceiling\x18\b \x01(\x12H\x01R\aceiling\x88\x01\x01\x12\x18\n" +
+	"\acreates\x18\t \x01(\bR\acreates\"J\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -3741,7 +3760,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aAPPLIED\x10\x01\x12\f\n" +
 	"\bDECLINED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\x12\v\n" +
-	"\aPARTIAL\x10\x04J\x04\b\x04\x10\x05\"\xf1\x03\n" +
+	"\aPARTIAL\x10\x04J\x04\b\x04\x10\x05\"\x8e\x04\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.seam.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3749,7 +3768,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\n" +
 	"good_birth\x18\x04 \x01(\x10R\tgoodBirth\x12\x17\n" +
 	"\x06reused\x18\x96\x01 \x01(\bR\x06reused\x124\n" +
-	"\bdeclined\x18\x98\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\bdeclined\x12\x1c\n" +
+	"\bdeclined\x18\x98\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\bdeclined\x12\x1b\n" +
+	"\bexisting\x18\x99\x01 \x01(\fR\bexisting\x12\x1c\n" +
 	"\twaits_for\x18\x97\x01 \x01(\fR\bwaitsFor\x12\x15\n" +
 	"\x05unfit\x18\xd4\x02 \x01(\bR\x05unfit\x12\x1d\n" +
 	"\tcontended\x18\xd5\x02 \x01(\fR\tcontended\"\xbc\x01\n" +

@@ -278,6 +278,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Kind = m.Kind
 	r.Delta = m.Delta
 	r.Otherwise = m.Otherwise.CloneVT()
+	r.Creates = m.Creates
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -524,6 +525,11 @@ func (m *Error) CloneVT() *Error {
 	r.Reused = m.Reused
 	r.Declined = m.Declined
 	r.Unfit = m.Unfit
+	if rhs := m.Existing; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Existing = tmpBytes
+	}
 	if rhs := m.WaitsFor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1302,6 +1308,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if p, q := this.Ceiling, that.Ceiling; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.Creates != that.Creates {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1675,6 +1684,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.Declined != that.Declined {
+		return false
+	}
+	if string(this.Existing) != string(that.Existing) {
 		return false
 	}
 	if this.Unfit != that.Unfit {
@@ -3050,6 +3062,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Creates {
+		i--
+		if m.Creates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Ceiling != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Ceiling)<<1)^uint64((*m.Ceiling>>63))))
 		i--
@@ -3976,6 +3998,15 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.Existing) > 0 {
+		i -= len(m.Existing)
+		copy(dAtA[i:], m.Existing)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Existing)))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.Declined != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Declined))
@@ -5525,6 +5556,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Ceiling != nil {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.Ceiling))
 	}
+	if m.Creates {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5854,6 +5888,10 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.Declined != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Declined))
+	}
+	l = len(m.Existing)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Unfit {
 		n += 3
@@ -8414,6 +8452,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.Ceiling = &v2
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Creates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10571,6 +10629,40 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 153:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Existing", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Existing = append(m.Existing[:0], dAtA[iNdEx:postIndex]...)
+			if m.Existing == nil {
+				m.Existing = []byte{}
+			}
+			iNdEx = postIndex
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unfit", wireType)
@@ -15702,6 +15794,26 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.Ceiling = &v2
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Creates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17839,6 +17951,37 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 153:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Existing", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Existing = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unfit", wireType)

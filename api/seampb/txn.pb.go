@@ -155,20 +155,23 @@ const (
 	Decline_ABOVE_CEILING   Decline_Reason = 7
 	// A computed key has a value, or the transaction writes it twice.
 	Decline_EXISTS Decline_Reason = 8
+	// A PUT that creates found a value.
+	Decline_APPEND_ONLY Decline_Reason = 20
 )
 
 // Enum value maps for Decline_Reason.
 var (
 	Decline_Reason_name = map[int32]string{
-		0: "UNSPECIFIED",
-		1: "BELOW_FLOOR",
-		2: "OVERFLOW",
-		3: "NOT_A_COUNTER",
-		4: "ABSENT",
-		5: "FAILED",
-		6: "READS_TOO_LARGE",
-		7: "ABOVE_CEILING",
-		8: "EXISTS",
+		0:  "UNSPECIFIED",
+		1:  "BELOW_FLOOR",
+		2:  "OVERFLOW",
+		3:  "NOT_A_COUNTER",
+		4:  "ABSENT",
+		5:  "FAILED",
+		6:  "READS_TOO_LARGE",
+		7:  "ABOVE_CEILING",
+		8:  "EXISTS",
+		20: "APPEND_ONLY",
 	}
 	Decline_Reason_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -180,6 +183,7 @@ var (
 		"READS_TOO_LARGE": 6,
 		"ABOVE_CEILING":   7,
 		"EXISTS":          8,
+		"APPEND_ONLY":     20,
 	}
 )
 
@@ -454,7 +458,9 @@ type Step struct {
 	// If an ADD's total would be higher, the whole transaction is declined. It needs cluster version 4.
 	Ceiling *int64 `protobuf:"zigzag64,11,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	// Makes an ADD one of 128 bits, in place of delta, floor and ceiling. It needs cluster version 4.
-	Wide          *Wide `protobuf:"bytes,12,opt,name=wide,proto3" json:"wide,omitempty"`
+	Wide *Wide `protobuf:"bytes,12,opt,name=wide,proto3" json:"wide,omitempty"`
+	// As in a Mutation.
+	Creates       bool `protobuf:"varint,20,opt,name=creates,proto3" json:"creates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +577,13 @@ func (x *Step) GetWide() *Wide {
 		return x.Wide
 	}
 	return nil
+}
+
+func (x *Step) GetCreates() bool {
+	if x != nil {
+		return x.Creates
+	}
+	return false
 }
 
 // Wide has numbers in decimal, with no plus sign or padding. An empty bound is none.
@@ -1066,7 +1079,7 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x120\n" +
 	"\tcondition\x18\x03 \x01(\v2\x12.seam.v1.ConditionR\tconditionB\x06\n" +
-	"\x04_end\"\xed\x03\n" +
+	"\x04_end\"\x87\x04\n" +
 	"\x04Step\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.seam.v1.Step.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
@@ -1082,7 +1095,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\fplaceholders\x18\n" +
 	" \x03(\v2\x14.seam.v1.PlaceholderR\fplaceholders\x12\x1d\n" +
 	"\aceiling\x18\v \x01(\x12H\x02R\aceiling\x88\x01\x01\x12!\n" +
-	"\x04wide\x18\f \x01(\v2\r.seam.v1.WideR\x04wide\"O\n" +
+	"\x04wide\x18\f \x01(\v2\r.seam.v1.WideR\x04wide\x12\x18\n" +
+	"\acreates\x18\x14 \x01(\bR\acreates\"O\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04READ\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -1128,7 +1142,7 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x05items\x18\x05 \x03(\v2\r.seam.v1.ItemR\x05items\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"wide_total\x18\a \x01(\tR\twideTotal\"\xf4\x02\n" +
+	"wide_total\x18\a \x01(\tR\twideTotal\"\x85\x03\n" +
 	"\aDecline\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.seam.v1.Decline.ReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -1136,7 +1150,7 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\acounter\x18\x04 \x01(\x12R\acounter\x12%\n" +
 	"\x06before\x18d \x01(\v2\r.seam.v1.ItemR\x06before\x12\x14\n" +
 	"\x05depth\x18e \x01(\rR\x05depth\x12!\n" +
-	"\fwide_counter\x18\x05 \x01(\tR\vwideCounter\"\x97\x01\n" +
+	"\fwide_counter\x18\x05 \x01(\tR\vwideCounter\"\xa8\x01\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vBELOW_FLOOR\x10\x01\x12\f\n" +
@@ -1149,7 +1163,8 @@ const file_api_seampb_txn_proto_rawDesc = "" +
 	"\x0fREADS_TOO_LARGE\x10\x06\x12\x11\n" +
 	"\rABOVE_CEILING\x10\a\x12\n" +
 	"\n" +
-	"\x06EXISTS\x10\bB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x06EXISTS\x10\b\x12\x0f\n" +
+	"\vAPPEND_ONLY\x10\x14B#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_txn_proto_rawDescOnce sync.Once

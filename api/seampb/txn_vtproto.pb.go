@@ -110,6 +110,7 @@ func (m *Step) CloneVT() *Step {
 	r.Nested = m.Nested.CloneVT()
 	r.MustExist = m.MustExist
 	r.Wide = m.Wide.CloneVT()
+	r.Creates = m.Creates
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -475,6 +476,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if !this.Wide.EqualVT(that.Wide) {
+		return false
+	}
+	if this.Creates != that.Creates {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -942,6 +946,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Creates {
+		i--
+		if m.Creates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Wide != nil {
 		size, err := m.Wide.MarshalToSizedBufferVT(dAtA[:i])
@@ -1587,6 +1603,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.Wide != nil {
 		l = m.Wide.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Creates {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2607,6 +2626,26 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Creates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4525,6 +4564,26 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Creates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

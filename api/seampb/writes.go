@@ -1,6 +1,9 @@
 package seampb
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+)
 
 // A write to one key is evaluated by its range, or, once the key has spilled, as a transaction. Both go by what is here.
 const (
@@ -11,6 +14,11 @@ const (
 	// MaxRequestIDSize is in bytes.
 	MaxRequestIDSize = 256
 )
+
+// DeclinedPut returns the answer to a put that creates, and found a value. The wording is stored too.
+func DeclinedPut(key []byte) *Error {
+	return &Error{Code: Error_INVALID_ARGUMENT, Declined: Decline_APPEND_ONLY, Existing: bytes.Clone(key), Message: "the key exists, and the certificate is append-only there"}
+}
 
 // Declined returns the answer to a write that its key's value does not allow. The wording is stored, so it must not change.
 func Declined(reason Decline_Reason, value []byte, counter, delta int64) *Error {

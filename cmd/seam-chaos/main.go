@@ -52,6 +52,7 @@ func newPlayer(cmd *cobra.Command, rate int) *player {
 	flags := cmd.Flags()
 	flags.StringVar(&p.Binary, "seam", filepath.Join(filepath.Dir(self), "seam"), "the seam `program`")
 	flags.StringVar(&p.Dir, "dir", "", "keep the evidence in this `folder` (default: a temporary one, kept only after a failure)")
+	flags.BoolVar(&p.Encrypt, "encrypt", false, "encrypt every backup and salvage")
 	flags.StringVar(&p.Certs, "certs", "", "a `folder` made by seam certs (default: insecure)")
 	flags.Uint64Var(&p.Seed, "seed", 0, "fixes the order of faults and the clients' choices (default: random)")
 	flags.IntVar(&p.Rate, "rate", rate, "the most operations a second")

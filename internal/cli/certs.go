@@ -124,12 +124,13 @@ func newIssue(dir *string) *cobra.Command {
 		Long: `Make a certificate for one program or person, in a folder of its own that they pass
 to --certs. NAME appears in the nodes' logs. The authority keeps a copy of the
 certificate, which "seam certs list" shows, so that you can revoke it.`,
-		Example: "  seam certs issue statements --role reader --prefix journal/\n  seam certs issue alice --role admin",
+		Example: "  seam certs issue statements --role reader --prefix journal/\n  seam certs issue payments --prefix acct/ --append-only journal/\n  seam certs issue alice --role admin",
 		Args:    usageArgs,
 	}
 	role := cmd.Flags().String("role", "client", "`reader`, client or admin")
 	suggest(cmd, "role", "reader", "client", "admin")
-	prefixes := cmd.Flags().StringArray("prefix", nil, `allow only keys that begin with this, in which \xNN is a byte; may be repeated`)
+	cmd.Flags().StringArray("prefix", nil, `allow only keys that begin with this, in which \xNN is a byte; may be repeated`)
+	cmd.Flags().StringArray("append-only", nil, "allow keys that begin with this to be read and created, but never changed or deleted; may be repeated")
 	ttl := lifetime(certs.DefaultTTL)
 	cmd.Flags().Var(&ttl, "ttl", ttlUsage)
 	out := cmd.Flags().String("out", "", "the `DIR` to write to (default: NAME, inside --dir)")
@@ -138,19 +139,23 @@ certificate, which "seam certs list" shows, so that you can revoke it.`,
 		if strings.TrimSpace(g.Name) == "" || strings.ContainsFunc(g.Name, unicode.IsControl) {
 			return invalid(fmt.Errorf("%q is not a name", g.Name))
 		}
-		for _, text := range *prefixes {
-			prefix, err := keys.Unescape(text)
-			if err != nil || len(prefix) == 0 {
-				return invalid(fmt.Errorf("%q is not a prefix", text))
-			} else if len(prefix) > plan.MaxPrefix && g.Role != certs.Reader {
-				return invalid(fmt.Errorf("a prefix has %d bytes, and a writer's limit is %d", len(prefix), plan.MaxPrefix))
+		for flag, list := range map[string]*[][]byte{"prefix": &g.Prefixes, "append-only": &g.AppendOnly} {
+			for _, text := range valuesOf(cmd, flag) {
+				prefix, err := keys.Unescape(text)
+				if err != nil || len(prefix) == 0 {
+					return invalid(fmt.Errorf("%q is not a prefix", text))
+				} else if len(prefix) > plan.MaxPrefix && g.Role != certs.Reader {
+					return invalid(fmt.Errorf("a prefix has %d bytes, and a writer's limit is %d", len(prefix), plan.MaxPrefix))
+				}
+				*list = append(*list, prefix)
 			}
-			g.Prefixes = append(g.Prefixes, prefix)
 		}
 		if g.Role != certs.Reader && g.Role != certs.Client && g.Role != certs.Admin {
 			return invalid(errors.New("--role must be reader, client or admin"))
 		} else if g.Role == certs.Admin && !g.SeesAll() {
 			return invalid(errors.New("an admin cannot be limited to some keys"))
+		} else if g.Role == certs.Reader && len(g.AppendOnly) > 0 {
+			return invalid(errors.New("a reader cannot append: give it --prefix"))
 		}
 		if ext := filepath.Ext(g.Name); *out == "" && (g.Name[0] == '.' || ext == ".crt" || ext == ".key") {
 			return invalid(fmt.Errorf("a folder named %q would be in the way of the authority's own files: give --out", g.Name))

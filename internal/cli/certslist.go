@@ -12,12 +12,13 @@ import (
 )
 
 type listedCert struct {
-	Name     string   `json:"name"`
-	Role     string   `json:"role"`
-	Prefixes []string `json:"prefixes"`
-	Expires  string   `json:"expires"`
-	State    string   `json:"state"`
-	File     string   `json:"file"`
+	Name       string   `json:"name"`
+	Role       string   `json:"role"`
+	Prefixes   []string `json:"prefixes"`
+	AppendOnly []string `json:"append_only"`
+	Expires    string   `json:"expires"`
+	State      string   `json:"state"`
+	File       string   `json:"file"`
 }
 
 func newCertsList(dir *string) *cobra.Command {
@@ -37,20 +38,23 @@ Each is valid, expired, revoked, or untrusted if ca.crt does not vouch for it.`,
 		}
 		rows := make([]listedCert, len(all))
 		for i, c := range all {
-			rows[i] = listedCert{keys.Escape([]byte(c.Name)), cmp.Or(string(c.Role), "none"), []string{}, c.Expiry.UTC().Format(time.RFC3339), c.State, c.File}
+			rows[i] = listedCert{keys.Escape([]byte(c.Name)), cmp.Or(string(c.Role), "none"), []string{}, []string{}, c.Expiry.UTC().Format(time.RFC3339), c.State, c.File}
 			if c.Authority {
 				rows[i].Role = "authority"
 			}
 			for _, prefix := range c.Prefixes {
 				rows[i].Prefixes = append(rows[i].Prefixes, keys.Escape(prefix))
 			}
+			for _, prefix := range c.AppendOnly {
+				rows[i].AppendOnly = append(rows[i].AppendOnly, keys.Escape(prefix))
+			}
 		}
 		if *asJSON {
 			return cmp.Or(printJSON(cmd.OutOrStdout(), rows), unread)
 		}
-		t := newTable(cmd.OutOrStdout(), "NAME", "ROLE", "PREFIXES", "EXPIRES", "STATE", "FILE")
+		t := newTable(cmd.OutOrStdout(), "NAME", "ROLE", "PREFIXES", "APPEND-ONLY", "EXPIRES", "STATE", "FILE")
 		for _, r := range rows {
-			t.row(r.Name, r.Role, cmp.Or(strings.Join(r.Prefixes, " "), "-"), r.Expires, r.State, r.File)
+			t.row(r.Name, r.Role, cmp.Or(strings.Join(r.Prefixes, " "), "-"), cmp.Or(strings.Join(r.AppendOnly, " "), "-"), r.Expires, r.State, r.File)
 		}
 		return cmp.Or(t.Flush(), unread)
 	}

@@ -40,7 +40,7 @@ type LegError struct {
 	// Leg is the leg's number, and Key its key or the start of its span. A condition on the commit time has none.
 	Leg int
 	Key []byte
-	// Err is ErrConditionFailed, ErrBelowFloor, ErrAboveCeiling, ErrAbsent, ErrExists, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
+	// Err is ErrConditionFailed, ErrBelowFloor, ErrAboveCeiling, ErrAbsent, ErrExists, ErrAppendOnly, ErrOverflow, ErrNotCounter or ErrReadsTooLarge.
 	// Only after the first have the legs of [Txn.Else] happened.
 	Err error
 	// Total is the counter as the leg found it, with ErrBelowFloor, ErrAboveCeiling and ErrOverflow.
@@ -138,6 +138,7 @@ var declines = map[seampb.Decline_Reason]error{
 	seampb.Decline_BELOW_FLOOR:   ErrBelowFloor,
 	seampb.Decline_ABOVE_CEILING: ErrAboveCeiling,
 	seampb.Decline_EXISTS:        ErrExists,
+	seampb.Decline_APPEND_ONLY:   ErrAppendOnly,
 	seampb.Decline_ABSENT:        ErrAbsent,
 	seampb.Decline_OVERFLOW:      ErrOverflow,
 	seampb.Decline_NOT_A_COUNTER: ErrNotCounter,

@@ -69,6 +69,9 @@ func errorOf(e *seampb.Error) error {
 	if e.GetReused() {
 		return ErrRequestIDReused
 	}
+	if e.GetDeclined() == seampb.Decline_APPEND_ONLY {
+		return ErrAppendOnly
+	}
 	if why, ok := declines[e.GetDeclined()]; ok { // it is an ErrInvalid, and what a transaction's leg would have met
 		return wordedError{ErrInvalid.Error() + ": " + e.Message, []error{why, ErrInvalid}}
 	}

@@ -227,3 +227,6 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | `expiry`; *`TestStormsWithExpiry`*, *`TestKeysExpireAndNeverEarly`*, *`TestNoKeyAgesByALeapOfTheClock`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
 | P305 | `seam certs list` shows each certificate once, with its true state. A node warns before a caller's certificate expires. | *`TestListShowsEachCertificateOnceEvenIfItsFolderIsGone`*, *`TestCallerCountsUntilItRenewsOrStaysAwayOrIsRevoked`* |
+| P385 | An append-only certificate creates and reads under its prefix, and never changes or deletes there, through any API. Of racing puts one succeeds, and a repeat gets its first answer. No node of 0.3 takes it for more. | `append-only`; *`TestAppendOnlyPutsCreateOnce`*, *`TestAppendOnlyEntriesNeverChange`*, *`TestAppendOnlyIsNeverTakenForMore`* |
+| P386 | Refusals reach the audit trail, at a bounded rate, and all are counted. | *`TestRefusalsReachTheTrailAtABoundedRate`* |
+| P387 | An encrypted place shows no key or value, takes no clear text, and restores exactly with any one identity that its latest command named. Without one nothing loads. Damage shows without one. | the lane `encrypted`; *`TestEncryptedBackupRestoresOnlyWithAnIdentity`*, *`TestEncryptedBackupNoticesDamageWithNoIdentity`*, *`TestEncryptedSalvageAndArchive`*, *`TestKeyFilesWorkAsPeopleSaveThem`* |

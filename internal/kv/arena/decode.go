@@ -33,7 +33,7 @@ var (
 	requestFields  = fieldsOf(1, writeField, readField)
 	readFields     = fieldsOf(1, 2, 4, 5, 31, 80, 81, 280)
 	writeFields    = fieldsOf(1, mutationField, 3, 4, 5, 6, 7, 100)
-	mutationFields = fieldsOf(1, 2, 3, 4, conditionsField, 7)
+	mutationFields = fieldsOf(1, 2, 3, 4, conditionsField, 7, 9)
 )
 
 // Decode returns the request that some bytes encode, in an arena that keeps a copy of them.

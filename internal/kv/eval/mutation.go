@@ -17,7 +17,9 @@ type outcome struct {
 	bound seampb.Decline_Reason
 	// ran is set if some mutation's conditions held.
 	ran bool
-	err *seampb.Error
+	// exists is set if that was a put that creates, and found a value (R85).
+	exists bool
+	err    *seampb.Error
 }
 
 // decide is a pure function, so a replay can get the first attempt's outcome
@@ -29,7 +31,9 @@ func decide(m *seampb.Mutation, v mvcc.Version) (o outcome) {
 	}
 	switch o.ran = m != nil; m.GetKind() {
 	case seampb.Mutation_PUT:
-		o.change, o.value = seampb.Mutation_PUT, m.Value
+		if o.exists = m.Creates && present.Live(); !o.exists {
+			o.change, o.value = seampb.Mutation_PUT, m.Value
+		}
 	case seampb.Mutation_DELETE:
 		if present.Live() {
 			o.change = seampb.Mutation_DELETE
@@ -72,6 +76,9 @@ func allHold(conditions []*seampb.Condition, present *cell.Cell) bool {
 // report fills in the response to a write that found previous at ts.
 func (o *outcome) report(a *attempt, previous mvcc.Version, ts int64, out *seampb.Response) {
 	out.Timestamp, out.RanOtherwise = ts, o.ran && o.skipped > 0
+	if o.exists {
+		o.err = seampb.DeclinedPut(a.w.Key)
+	}
 	if o.err != nil {
 		out.Error = o.err
 		return

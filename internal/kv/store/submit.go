@@ -47,7 +47,7 @@ func (s *Store) SubmitIn(requests []arena.Request, to Responder) {
 			c.Respond(&seampb.Response{Error: invalid})
 		} else if s.Ended() {
 			c.Refuse(seampb.Error_REFUSED, nil, "%v", seampb.ErrEnded)
-		} else if c.Request.Write.HasCeiling() && !s.env.Versions.MayWrite(version.Four) {
+		} else if c.Request.Write.NeedsVersionFour() && !s.env.Versions.MayWrite(version.Four) {
 			c.Refuse(seampb.Error_REFUSED, nil, "%s", seampb.WhyNotUpgraded)
 		} else {
 			r.add(c)

@@ -155,7 +155,7 @@ func IssueFor(ttl time.Duration, dir, out string, g Grant) error {
 func templateOf(g Grant) *x509.Certificate {
 	return &x509.Certificate{
 		Subject:     pkix.Name{CommonName: g.Name, OrganizationalUnit: []string{string(g.Role)}},
-		URIs:        prefixURIs(g.Prefixes),
+		URIs:        append(prefixURIs("", g.Prefixes), prefixURIs(appendOnlyMark, g.AppendOnly)...),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		NotAfter:    time.Now().Add(DefaultTTL),

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -23,6 +24,9 @@ func guard(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.U
 	if err := awaitJudgment(ctx); err != nil {
 		return nil, err
 	}
+	if g := certs.GrantIn(ctx); len(g.AppendOnly) > 0 {
+		ctx = context.WithValue(ctx, appendOnlyKey{}, g)
+	}
 	return handler(ctx, req)
 }
 
@@ -36,19 +40,52 @@ func awaitJudgment(ctx context.Context) error {
 
 // permit refuses in etcd's own words, by which its clients know the error. Their health check takes it for health.
 func permit(ctx context.Context, req any) error {
-	if g := certs.GrantIn(ctx); !g.Unlimited() && allows(g, req) != nil {
-		return rpctypes.ErrGRPCPermissionDenied
+	g := certs.GrantIn(ctx)
+	if g.Unlimited() {
+		return nil
+	} else if _, reads := req.(*pb.RangeRequest); reads {
+		return refusal(g, "read", allows(g, req))
 	}
-	return nil
+	return refusal(g, "write", allows(g, req))
 }
 
-// allows looks at both branches of a transaction, as etcd does.
+func refusal(g *certs.Grant, what string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, certs.ErrVersionUnknown):
+		return status.Errorf(codes.Unavailable, "seam: %v", err)
+	case errors.Is(err, certs.ErrNotUpgraded):
+		return status.Errorf(codes.FailedPrecondition, "seam: %v", err)
+	}
+	g.Refused(what, err)
+	return rpctypes.ErrGRPCPermissionDenied
+}
+
+// declined refuses a put that was made to create, and found a value.
+func declined(g *certs.Grant, key []byte) error {
+	g.Declined(key)
+	return rpctypes.ErrGRPCPermissionDenied
+}
+
+// appendOnlyIn returns the grant of a call whose puts may have to create, and otherwise nil.
+func appendOnlyIn(ctx context.Context) *certs.Grant {
+	g, _ := ctx.Value(appendOnlyKey{}).(*certs.Grant)
+	return g
+}
+
+type appendOnlyKey struct{}
+
+// allows looks at both branches of a transaction, as etcd does. A put that must create passes, and is marked as it is translated.
 func allows(g *certs.Grant, req any) (err error) {
 	switch r := req.(type) {
 	case *pb.RangeRequest:
 		return g.Allows(keys.Span(spanOf(r.GetKey(), r.GetRangeEnd())), false)
 	case *pb.PutRequest:
-		return g.Allows(keys.Only(r.GetKey()), true)
+		if r.GetIgnoreValue() || r.GetIgnoreLease() { // which need a value
+			return g.Allows(keys.Only(r.GetKey()), true)
+		}
+		_, err = g.Creates(r.GetKey())
 	case *pb.DeleteRangeRequest:
 		return g.Allows(keys.Span(spanOf(r.GetKey(), r.GetRangeEnd())), true)
 	case *pb.CompactionRequest:

@@ -161,7 +161,7 @@ func (s *kvServer) runTxn(ctx context.Context, t txn, r *pb.TxnRequest) (*pb.Txn
 			return nil, err
 		}
 	}
-	if t.several {
+	if t.several || t.writes && appendOnlyIn(ctx) != nil { // which alone marks the puts that must create
 		return s.writeTxn(ctx, &t, r, &held)
 	}
 	st, err := s.txnStep(&t, r)

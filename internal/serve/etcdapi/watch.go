@@ -197,6 +197,7 @@ func (st *watchStream) create(r *pb.WatchCreateRequest) (err error) {
 		return rpctypes.ErrCompacted
 	}
 	if err := certs.GrantIn(st.ctx).Allows(w.span, false); err != nil {
+		certs.GrantIn(st.ctx).Refused("read", err)
 		return errors.New("seam: " + err.Error())
 	}
 	var floor int64

@@ -39,7 +39,7 @@ func isPlain(r *pb.PutRequest) bool { return !r.IgnoreValue && !r.IgnoreLease &&
 
 // Put sets a key.
 func (s *kvServer) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
-	if !isPlain(r) { // to fail on the key's state is what a Txn knows how to do
+	if !isPlain(r) || appendOnlyIn(ctx) != nil { // to fail on the key's state is what a Txn knows how to do
 		resp, err := s.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: r}}}})
 		if err != nil {
 			return nil, err

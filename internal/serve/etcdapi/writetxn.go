@@ -36,12 +36,20 @@ func (s *kvServer) writeTxn(ctx context.Context, t *txn, r *pb.TxnRequest, held 
 	if !namesAKey(request) { // it still needs a revision
 		request.Checks = append(request.Checks, &seampb.Check{Key: t.key, Condition: always})
 	}
+	g := appendOnlyIn(ctx)
+	if g != nil {
+		if err := refusal(g, "write", g.ConfineSteps(slices.Concat(request.Then, request.Otherwise))); err != nil {
+			return nil, err
+		}
+	}
 	result, err := s.c.Transact(ctx, request)
 	switch {
 	case err != nil:
 		return nil, statusOf(ctx, err)
 	case result.Decline.GetReason() == seampb.Decline_READS_TOO_LARGE: // puts that keep their values
 		return nil, rpctypes.ErrGRPCRequestTooLarge
+	case result.Decline.GetReason() == seampb.Decline_APPEND_ONLY:
+		return nil, declined(g, result.Decline.Key)
 	case result.Decline != nil:
 		return nil, tr.faults[binary.BigEndian.Uint32(result.Decline.Key)]
 	}

@@ -88,6 +88,9 @@ func (s *service) commitEach(ctx context.Context, requests ...*apipb.Transaction
 		wg.Add(1)
 		s.c.GoCommit(ctx, t.txn, func(got client.TxnResult, err error) {
 			defer wg.Done()
+			if leg, ok := errors.AsType[*client.LegError](err); ok && leg.Err == client.ErrAppendOnly {
+				t.grant.Declined(leg.Key)
+			}
 			outcomes[i] = outcomeOf(requests[i], got, err)
 			room.settle(int64(outcomes[i].SizeVT()))
 		}, t.id)
@@ -112,6 +115,7 @@ type transaction struct {
 
 func parseTransaction(ctx context.Context, r *apipb.Transaction) *transaction {
 	t := &transaction{parser: forWriting(ctx), txn: client.NewTxn().Counted().LimitReads()}
+	t.confines = true
 	t.id = t.transactionID(r.RequestId, r.RequestDate)
 	if len(r.Conditions) == 0 && (len(r.Operations) == 0 || len(r.Otherwise) > 0) {
 		t.refuse(`a transaction with no conditions needs "operations", and has no "otherwise"`)
@@ -145,6 +149,7 @@ func parseTransaction(ctx context.Context, r *apipb.Transaction) *transaction {
 	if slices.ContainsFunc(r.Operations, changes) || slices.ContainsFunc(r.Otherwise, changes) {
 		t.demandID(r.RequestId)
 	}
+	t.deny("", t.grant.ConfineSteps(client.StepsOf(t.txn)))
 	return t
 }
 

@@ -56,6 +56,7 @@ var reasons = []struct {
 	{client.ErrBelowFloor, apipb.Error_BELOW_MIN},
 	{client.ErrAboveCeiling, apipb.Error_ABOVE_MAX},
 	{client.ErrExists, apipb.Error_KEY_EXISTS},
+	{client.ErrAppendOnly, apipb.Error_PERMISSION_DENIED},
 	{client.ErrAbsent, apipb.Error_KEY_ABSENT},
 	{client.ErrConditionFailed, apipb.Error_CONDITION_FAILED},
 	{client.ErrOverflow, apipb.Error_OVERFLOW},

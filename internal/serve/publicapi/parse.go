@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math/big"
 
 	"github.com/seamkv/seam/api/apipb"
@@ -19,6 +21,8 @@ import (
 type parser struct {
 	grant  *certs.Grant
 	writes bool
+	// confines lets append-only keys pass. Whoever sets it must hold the changes to the grant.
+	confines bool
 	// overHTTP means that the caller's library or a proxy may send the request again unasked.
 	overHTTP bool
 	err      error
@@ -42,8 +46,26 @@ func forWriting(ctx context.Context) *parser {
 func (p *parser) refuse(format string, args ...any) { p.err = cmp.Or(p.err, invalid(format, args...)) }
 
 func (p *parser) permit(what string, span keys.Span) {
-	if err := p.grant.Allows(span, p.writes); err != nil && p.err == nil {
-		p.err = fail(apipb.Error_PERMISSION_DENIED, "%s %q: %v", what, span.Start, err)
+	err := p.grant.Allows(span, p.writes)
+	if err != nil && p.confines {
+		err = p.grant.MayLock(span)
+	}
+	if err != nil {
+		p.deny(fmt.Sprintf("%s %q: ", what, span.Start), err)
+	}
+}
+
+// deny takes any error of the grant's.
+func (p *parser) deny(about string, err error) {
+	switch {
+	case err == nil || p.err != nil:
+	case errors.Is(err, certs.ErrVersionUnknown):
+		p.err = fail(apipb.Error_UNAVAILABLE, "%v", err)
+	case errors.Is(err, certs.ErrNotUpgraded):
+		p.err = fail(apipb.Error_REFUSED, "%v", err)
+	default:
+		p.grant.Refused(cmp.Or(onlyIf(p.writes, "write"), "read"), err)
+		p.err = fail(apipb.Error_PERMISSION_DENIED, "%s%v", about, err)
 	}
 }
 
@@ -141,8 +163,10 @@ func (p *parser) demandID(id *string) {
 // transactionID is requestID for an ID that is kept at the key of the same spelling.
 func (p *parser) transactionID(id *string, date int64) client.WriteOption {
 	option := p.requestID(id, date)
-	if id != nil {
-		p.permit("request_id", keys.Only([]byte(*id)))
+	if id == nil {
+		return option
+	} else if err := p.grant.MayLock(keys.Only([]byte(*id))); err != nil {
+		p.deny(fmt.Sprintf("request_id %q: ", *id), err)
 	}
 	return option
 }
@@ -196,12 +220,12 @@ func (p *parser) comparison(c *apipb.Comparison) *seampb.Condition {
 	return out
 }
 
-func (p *parser) conditions(list []*apipb.Comparison) client.WriteOption {
+func (p *parser) conditions(list []*apipb.Comparison) []*seampb.Condition {
 	conditions := make([]*seampb.Condition, len(list))
 	for i, c := range list {
 		conditions[i] = p.comparison(c)
 	}
-	return client.If(conditions...)
+	return conditions
 }
 
 func floorOf(least *int64) (option client.WriteOption) {

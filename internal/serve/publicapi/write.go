@@ -4,23 +4,34 @@ import (
 	"context"
 
 	"github.com/seamkv/seam/api/apipb"
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/client"
 )
 
 func (s *service) Put(ctx context.Context, r *apipb.PutRequest) (*apipb.WriteResponse, error) {
 	p := forWriting(ctx)
-	op := client.OpPut(p.key("key", r.Key, r.KeyBytes), p.value(r.Value, r.ValueBytes),
-		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), onlyIf(r.ReturnPrevious, client.WithPrevious()))
+	p.confines = true
+	key, value, conditions := p.key("key", r.Key, r.KeyBytes), p.value(r.Value, r.ValueBytes), p.conditions(r.Conditions)
+	id, previous := p.requestID(r.RequestId, r.RequestDate), onlyIf(r.ReturnPrevious, client.WithPrevious())
+	creates, err := p.grant.Creates(key)
+	p.deny("", err)
 	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
+	} else if !creates {
+		return s.write(ctx, client.OpPut(key, value, client.If(conditions...), id, previous), r.ReturnPrevious)
 	}
-	return s.write(ctx, op, r.ReturnPrevious)
+	put := &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: value, Conditions: conditions, Creates: true}
+	resp, err := s.write(ctx, client.OpMutate(key, put, id, previous), r.ReturnPrevious)
+	if err != nil && failureOf(err).detail.Reason == apipb.Error_PERMISSION_DENIED {
+		p.grant.Declined(key)
+	}
+	return resp, err
 }
 
 func (s *service) Delete(ctx context.Context, r *apipb.DeleteRequest) (*apipb.WriteResponse, error) {
 	p := forWriting(ctx)
 	op := client.OpDelete(p.key("key", r.Key, r.KeyBytes),
-		p.conditions(r.Conditions), p.requestID(r.RequestId, r.RequestDate), onlyIf(r.ReturnPrevious, client.WithPrevious()))
+		client.If(p.conditions(r.Conditions)...), p.requestID(r.RequestId, r.RequestDate), onlyIf(r.ReturnPrevious, client.WithPrevious()))
 	if p.demandID(r.RequestId); p.err != nil {
 		return nil, p.err
 	}
@@ -84,6 +95,7 @@ func (s *service) RequestStatus(ctx context.Context, r *apipb.RequestStatusReque
 
 func (s *service) statusOf(ctx context.Context, r *apipb.RequestStatusRequest) (client.RequestStatus, error) {
 	p := forWriting(ctx)
+	p.confines = true // a question changes no key
 	if r.Transaction {
 		if id := p.transactionID(&r.RequestId, r.RequestDate); p.err == nil {
 			return s.c.TransactionStatus(ctx, id)

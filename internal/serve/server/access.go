@@ -29,7 +29,7 @@ var (
 	errAmbiguous = errors.New("a request holds exactly one of a write, a read, a transaction and a range's operation")
 )
 
-// permit returns an error unless a request is within a grant. It drops a false claim to be an operator's.
+// permit returns an error unless a request is within a grant. It drops a false claim to be an operator's, and marks the puts that must create.
 func permit(g *certs.Grant, req *seampb.Request) error {
 	inside := g.Role == certs.Admin || g.Role == certs.Node
 	req.Admin = req.Admin && inside
@@ -45,13 +45,13 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 	case g.Unlimited():
 		return nil
 	case req.Txn != nil:
-		return permitTxn(g, req.Txn.Txn)
+		return g.ConfineTxn(req.Txn.Txn)
 	case op.GetKind() == seampb.RangeOp_LOCKS && !g.SeesAll():
 		return errHolds
 	case req.Write != nil && req.PartOf != nil: // or what a refused span delete deletes would depend on the splits
-		return cmp.Or(g.Allows(keys.Span{Start: req.PartOf.Start, End: req.PartOf.End}, true), permitWrite(g, req.Write))
+		return cmp.Or(g.Allows(keys.Span{Start: req.PartOf.Start, End: req.PartOf.End}, true), g.ConfineWrite(req.Write))
 	case req.Write != nil:
-		return permitWrite(g, req.Write)
+		return g.ConfineWrite(req.Write)
 	case req.Read.GetShape() != seampb.Read_GET:
 		return g.Allows(keys.Span{Start: req.Read.Key, End: req.Read.End}, false)
 	}
@@ -69,27 +69,6 @@ func isAction(req *seampb.Request) bool {
 		return op.Restore != nil && len(op.Key) == 0
 	}
 	return changesRange(req.RangeOp) && !req.IsSystemOp()
-}
-
-func permitWrite(g *certs.Grant, w *seampb.Write) error {
-	err := g.Allows(keys.Only(w.Key), true)
-	for m := w.Mutation; m != nil && err == nil; m = m.Otherwise {
-		if m.Kind == seampb.Mutation_DELETE_SPAN {
-			err = g.Allows(keys.Span{Start: w.Key, End: m.End}, true)
-		}
-	}
-	return err
-}
-
-// permitTxn counts all of a transaction's keys as written, since each is locked. Its request ID is one of them.
-func permitTxn(g *certs.Grant, t *seampb.Txn) error {
-	err := g.Allows(keys.Only([]byte{0}), true) // one with no keys locks the first
-	for part := range t.Parts {
-		if err = g.Allows(part.Span(), true); err != nil {
-			break
-		}
-	}
-	return err
 }
 
 // guardAdmin lets only an admin change the cluster, and logs each attempt with who made it.
@@ -135,7 +114,8 @@ const refusalsLoggedPerSecond, refusalsLoggedAtOnce = 1, 100
 // logAction gives refused attempts a message of their own, so that they push no real action out of the events.
 func (s *Server) logAction(ctx context.Context, action string, req proto.Message, err error) {
 	message := "admin action"
-	if certs.GrantIn(ctx).Role != certs.Admin {
+	if g := certs.GrantIn(ctx); g.Role != certs.Admin {
+		g.Refused("action", errors.New(action+" "+summary(req)))
 		if message = "refused an admin action"; !s.refusals.Allow() {
 			return
 		}

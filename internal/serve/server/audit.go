@@ -140,7 +140,7 @@ func (t *ticket) submitAction(req arena.Request) {
 func (st *stream) mayBeNode() bool { return st.grant.Role == certs.Node || st.s.cfg.Certs == nil }
 
 // permit also sees that a span delete names its caller. Only a node may name another.
-func (st *stream) permit(req *seampb.Request) error {
+func (st *stream) permit(req *seampb.Request) (err error) {
 	switch {
 	case req.IsSystemOp() && st.mayBeNode():
 		return nil
@@ -151,7 +151,10 @@ func (st *stream) permit(req *seampb.Request) error {
 	case req.Actor == nil || !st.mayBeNode():
 		req.Actor = ActorIn(st.ctx)
 	}
-	return permit(st.grant, req)
+	if err = permit(st.grant, req); err != nil {
+		st.noteRefusal(req, err)
+	}
+	return err
 }
 
 // submitAudited hands requests to the store. A span delete among them goes later, once it is noted for the audit trail.

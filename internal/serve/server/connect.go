@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/frame"
@@ -78,6 +79,7 @@ func (s *Server) Seat(from net.Addr, state *tls.ConnectionState) (_ context.Cont
 		grant = s.cfg.Certs.Admit(state, s.cfg.LatestTime)
 		context.AfterFunc(ctx, s.cfg.Certs.Watch(state, drop))
 	}
+	grant.Host = host{s, &seampb.Actor{Name: grant.Name, Addr: from.String()}}
 	ctx = context.WithValue(certs.WithGrant(ctx, &grant), fromKey{}, from.String())
 	who := s.callers.enter(serialOf(state), grant.Unlimited())
 	ctx = rpc.WithDecoders(rpc.WithShedder(context.WithValue(ctx, callerKey{}, who), &who.shedder), who.decoders)

@@ -117,7 +117,7 @@ func (in *intake) sort() {
 	for i, req := range in.requests {
 		err := st.permit(req.Request)
 		if about := req.Write.GetSubject().GetKey(); len(about) > 0 && !req.Mixed() && req.Write.Kind() == seampb.QuestionWrite {
-			err = st.grant.Allows(keys.Only(about), true) // it learns nothing of a transaction that leaves that key out
+			err = st.grant.MayLock(keys.Only(about)) // it learns nothing of a transaction that leaves that key out
 		}
 		if (req.Write.GetStep() != nil || req.AboutSession() || req.Write.AsksAboutEffect()) && !st.mayBeNode() {
 			err = errStep
@@ -128,7 +128,7 @@ func (in *intake) sort() {
 		}
 		switch {
 		case err != nil:
-			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, err.Error())
+			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, refusalCode(err), err.Error())
 		case len(req.Write.GetRequestId()) > 0 && req.Write.Born == 0 && req.Write.Kind() == seampb.MutationWrite:
 			// Nothing would show that it was on its way while its ID's record expired.
 			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_INVALID_ARGUMENT, "a write with a request ID needs the time of its birth")

@@ -138,6 +138,9 @@ func (o *outlet) sendSoon(responses int) {
 // put runs under mu, and returns what the account is yet to be charged.
 func (o *outlet) put(resp *seampb.Response, size int) (owed int64) {
 	st, cost := o.st, int64(size+responseOverhead)
+	if o.writes && len(st.grant.AppendOnly) > 0 {
+		st.noteDecline(resp)
+	}
 	switch {
 	case st.ended:
 	case cost <= largeResponse || resp.Error != nil:

@@ -18,7 +18,7 @@ import (
 
 func actionRecord(trail Trail, e *seampb.AuditEntry, occasion uint64) *seampb.SystemRecord {
 	key := string(trail)
-	if trail == RangeOps { // these come in thousands, and must push out only their like
+	if trail == RangeOps || trail == Refusals { // these come in thousands, and must push out only their like
 		key += fmt.Sprintf("%08x/", uint32(xxhash.Sum64(fmt.Appendln(nil, e.By, e.Action))))
 	}
 	key += fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendln(nil, e.Time/int64(time.Minute), e.By, e.Action, e.Detail, occasion)))

@@ -26,11 +26,12 @@ const (
 	Admin       Trail = "audit/admin/"
 	RangeOps    Trail = "audit/range/"
 	SpanDeletes Trail = "audit/delete/"
+	Refusals    Trail = "audit/refused/"
 )
 
-var rooms = map[Trail]uint32{Admin: 48 << 10, RangeOps: 16 << 10, SpanDeletes: 128 << 10}
+var rooms = map[Trail]uint32{Admin: 48 << 10, RangeOps: 16 << 10, SpanDeletes: 128 << 10, Refusals: 12 << 10}
 
-var trims = []*seampb.SystemUpdate_Trim{Admin.trim(), RangeOps.trim(), SpanDeletes.trim()}
+var trims = []*seampb.SystemUpdate_Trim{Admin.trim(), RangeOps.trim(), SpanDeletes.trim(), Refusals.trim()}
 
 func (t Trail) trim() *seampb.SystemUpdate_Trim {
 	return &seampb.SystemUpdate_Trim{Prefix: string(t), MaxBytes: rooms[t]}
@@ -255,7 +256,7 @@ func (s *Service) AuditTrail(ctx context.Context, _ *seampb.AuditTrailRequest) (
 	if err := s.Flush(ctx); err != nil {
 		return nil, err
 	}
-	c, err := s.ask(ctx, nil, string(Admin), string(RangeOps), string(SpanDeletes))
+	c, err := s.ask(ctx, nil, string(Admin), string(RangeOps), string(SpanDeletes), string(Refusals))
 	if err != nil {
 		return nil, err
 	}

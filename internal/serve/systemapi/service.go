@@ -75,6 +75,8 @@ type Config struct {
 
 // Service is safe for concurrent use.
 type Service struct {
+	// refusals has a *refusals for each name of a certificate, and kind.
+	refusals sync.Map
 	seampb.UnimplementedSystemServer
 	UnimplementedKeeperServer
 

@@ -1,7 +1,7 @@
 package backup
 
 // In an encrypted place each chunk is an age file of its own, and so is all of an index or a manifest that names a key.
-// What stays outside is enough to tell whose a file is, and whether it is whole. So only a reader of data needs an identity.
+// What stays outside is enough to tell whose a file is, and whether it is whole. So only a reader of data needs an identity (R86).
 
 import (
 	"bytes"

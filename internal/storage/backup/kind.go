@@ -1,6 +1,6 @@
 package backup
 
-// A place is encrypted, or is not, from its first file on. So nothing in an encrypted one is ever in clear text.
+// A place is encrypted, or is not, from its first file on. So nothing in an encrypted one is ever in clear text (R86).
 
 import (
 	"context"

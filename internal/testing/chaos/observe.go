@@ -107,7 +107,7 @@ func (r *run) seam(ctx context.Context, answer any, args ...string) error {
 		security = "--certs=" + r.cfg.Certs
 	}
 	common := []string{"--json", security, "--endpoints", strings.Join(r.endpoints, ",")}
-	out, err := exec.CommandContext(ctx, r.cfg.Binary, slices.Concat(args, common)...).Output()
+	out, err := exec.CommandContext(ctx, r.cfg.Binary, slices.Concat(args, r.sealing.flagsFor(args), common)...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		_ = json.Unmarshal(out, answer) // some commands still say what they have done
 		return fmt.Errorf("seam %s: %v: %s %.2000s", args[0], err, strings.TrimSpace(string(exit.Stderr)), out)

@@ -40,6 +40,8 @@ type Config struct {
 	Dir string
 	// Certs is a folder made by `seam certs`. The default is --insecure.
 	Certs string
+	// Encrypt has every backup and salvage encrypted.
+	Encrypt bool
 	// Seed fixes the faults and the clients' choices, though not their timing.
 	Seed uint64
 	// Rate is the most operations a second that the workload sends.
@@ -80,6 +82,8 @@ type Script struct {
 
 // run is one playing of a script.
 type run struct {
+	// sealing is nil unless cfg.Encrypt is set.
+	sealing *sealing
 	recorder
 	cfg Config
 	ctx context.Context
@@ -148,6 +152,12 @@ func record(ctx context.Context, cfg Config, script Script) (*checker.History, e
 	r := &run{cfg: cfg, ctx: ctx, endpoints: script.endpoints, prefix: fmt.Sprintf("chaos-%06x/", rand.N(1<<24))}
 	r.log = cfg.Log
 	defer r.close()
+	if cfg.Encrypt {
+		var err error
+		if r.sealing, err = newSealing(cfg.Dir); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.connect(script); err != nil {
 		return nil, err
 	}

@@ -119,6 +119,7 @@ var Scenarios = []Scenario{
 	{"etcd-watch", Quick, etcdWatchScript, "etcd's client watches a storm from any node, and gets each change once, in order, and no half of a revision"},
 	{"large-values", Quick, largeValuesScript, "replicas agree although bursts of small writes find large values, during a storm"},
 	{"access", Manual, oneSize(accessScript()), "strangers, readers, and limited and revoked certificates get no more than they may, during a storm"},
+	{"append-only", Quick, appendScript, "holders of an append-only certificate race to create entries and try to change them, during a storm; each keeps its first value"},
 	{"intruder", Manual, oneSize(intruderScript()), "a limited client and strangers attack in one way after another, during a storm, and the others are served"},
 	{"forger", Manual, oneSize(forgerScript()), "a limited client sends requests with fields changed at random, during a storm, and neither harms nor reads the others' keys"},
 	{"dated-ids", Quick, datedScript, "a dated request applies once, however long after its ID has expired it is repeated"},

@@ -151,7 +151,7 @@ func (p *places) ask(ctx context.Context, answer any, endpoints []string, args .
 		security = "--certs=" + p.cfg.Certs
 	}
 	var said strings.Builder
-	cmd := exec.CommandContext(ctx, p.cfg.Binary, slices.Concat(args, []string{"--json", security, "--endpoints", strings.Join(endpoints, ",")})...)
+	cmd := exec.CommandContext(ctx, p.cfg.Binary, slices.Concat(args, p.sealing.flagsFor(args), []string{"--json", security, "--endpoints", strings.Join(endpoints, ",")})...)
 	cmd.Env, cmd.Stderr = append(cmd.Environ(), fakes3.Env...), &said
 	out, err := cmd.Output()
 	if err != nil {

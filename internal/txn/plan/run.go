@@ -199,6 +199,8 @@ func (r *Run) take(s step) (_ seampb.Decline_Reason, counter int64) {
 		return seampb.Decline_ABSENT, 0
 	} else if s.ComputesKey() && !r.create(l) {
 		return seampb.Decline_EXISTS, 0
+	} else if s.Creates && l.live { // R85
+		return seampb.Decline_APPEND_ONLY, 0
 	} else if s.Kind != seampb.Step_ADD {
 		return seampb.Decline_UNSPECIFIED, 0
 	} else if s.wide != nil {

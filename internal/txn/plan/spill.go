@@ -46,7 +46,7 @@ func Spill(w *seampb.Write) *seampb.Txn {
 
 // blockOf nests each mutation of a chain in the one before. Every branch has one step.
 func blockOf(w *seampb.Write, m *seampb.Mutation) *seampb.Txn {
-	step := &seampb.Step{Kind: stepKinds[m.Kind], Key: w.Key, Value: m.Value, Delta: m.Delta, WantValue: w.WantPrevious}
+	step := &seampb.Step{Kind: stepKinds[m.Kind], Key: w.Key, Value: m.Value, Delta: m.Delta, WantValue: w.WantPrevious, Creates: m.Creates}
 	if m.Kind == seampb.Mutation_ADD {
 		step.Floor, step.Ceiling, step.WantValue = m.Floor, m.Ceiling, true
 	}
@@ -94,6 +94,8 @@ func SpillResponse(w *seampb.Write, result *seampb.TxnResult) *seampb.Response {
 	} else if resp.RanOtherwise = d.Depth > 0; d.Reason == seampb.Decline_BELOW_FLOOR || d.Reason == seampb.Decline_ABOVE_CEILING {
 		resp.Item, resp.Total, resp.Skipped = d.Before, d.Counter, d.Depth
 		resp.BelowFloor, resp.AboveCeiling = d.Reason == seampb.Decline_BELOW_FLOOR, d.Reason == seampb.Decline_ABOVE_CEILING
+	} else if d.Reason == seampb.Decline_APPEND_ONLY {
+		resp.Error = seampb.DeclinedPut(w.Key)
 	} else {
 		m := w.Mutation
 		for range d.Depth {
