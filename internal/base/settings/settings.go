@@ -63,7 +63,7 @@ func Default() Settings {
 		NodeSlowFactor:  1.5,
 		NodeMemory:      4 << 30,
 		SnapshotBudget:  1 << 30,
-		SnapshotRate:    128 << 20,
+		SnapshotRate:    256 << 20,
 		// TxnSpreadFrom is off. At 400 the peak of transfers on three nodes rose by 40%, but declines were slower, and one run on
 		// twelve nodes fell below three. Turn it on if one coordinator is the limit, and nodes have cores to spare (journal/decisions/add-locks.md).
 		TxnSpreadFrom: 0,

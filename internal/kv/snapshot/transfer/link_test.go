@@ -23,6 +23,8 @@ type link struct {
 	bytesPerSecond int64
 	now, clearAt   time.Duration
 	events         []event
+	// staging is how long each of the receiver's steps takes.
+	staging time.Duration
 
 	from     *mvcc.Engine
 	area     *staging.Area
@@ -87,9 +89,16 @@ type end struct {
 	store uint64
 }
 
-func (e end) Now() time.Duration   { return e.now }
-func (e end) Post(fn func())       { e.at(e.now, fn) }
-func (e end) Go(work, then func()) { work(); e.Post(then) }
+func (e end) Now() time.Duration { return e.now }
+func (e end) Post(fn func())     { e.at(e.now, fn) }
+
+func (e end) Go(work, then func()) {
+	if work(); e.store == receiverStore {
+		e.at(e.now+e.staging, then)
+	} else {
+		e.Post(then)
+	}
+}
 
 func (e end) Send(to uint64, m *wire.Transfer) {
 	at := e.now
@@ -244,5 +253,24 @@ func TestSnapshotKeepsItsPlaceInLine(t *testing.T) {
 	l.offer(2, 4000, ForVoter, nil)
 	if !l.run(time.Minute, func() bool { return len(l.installed) == 2 }) || l.receiver.Refused.Load() > 0 {
 		t.Errorf("%v were installed, and %d given up", l.installed, l.receiver.Refused.Load())
+	}
+}
+
+// The times are simulated. A chunk takes as long to travel as to be staged, so in turn they would take twice that.
+func TestChunkTravelsWhileTheLastIsStaged(t *testing.T) {
+	l := newLink(t, 5<<20, 1<<30)
+	l.staging = 100 * time.Millisecond
+	l.offer(1, 10<<10, ForVoter, nil)
+	if !l.run(3*time.Second, l.has(1)) || l.receiver.Refused.Load() > 0 {
+		t.Errorf("%d of %d bytes were sent, and %d snapshots refused", l.sent, l.offered, l.receiver.Refused.Load())
+	}
+}
+
+func TestReceiverWithASlowDiskHoldsOneChunkMore(t *testing.T) {
+	l := newLink(t, 1<<30, 1<<30)
+	l.staging = 2 * time.Second
+	l.offer(1, 4<<10, ForVoter, nil)
+	if !l.run(time.Minute, func() bool { return l.has(1)() || l.sent-max(l.area.Bytes(), l.peak) > 520<<10 }) || !l.has(1)() || l.receiver.Refused.Load() > 0 {
+		t.Errorf("%d bytes were sent and %d staged, and %d snapshots refused", l.sent, l.area.Bytes(), l.receiver.Refused.Load())
 	}
 }

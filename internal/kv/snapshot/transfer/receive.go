@@ -74,6 +74,14 @@ type incoming struct {
 	// asked is the size of the chunk that is owed, or 0.
 	asked           int64
 	askedAt, toldAt time.Duration
+	// One chunk travels while the last is staged. following is set during a step that another chunk follows, and early is that chunk once it has come.
+	following bool
+	early     *wire.Transfer
+}
+
+// wantsChunk reports whether it has room for another, and has not asked for it.
+func (t *incoming) wantsChunk() bool {
+	return (!t.lent || t.following) && t.staged != nil && t.asked == 0 && t.early == nil
 }
 
 // inLine reports whether it is waiting for room in the budget.
@@ -125,11 +133,15 @@ func (r *Receiver) Step(from uint64, m *wire.Transfer) {
 		return
 	}
 	switch t := r.active[i]; {
-	case t.lent:
-	case m.Kind == wire.Transfer_CANCEL:
+	case m.Kind == wire.Transfer_CANCEL && !t.lent:
 		r.end(t, errStalled)
 	case m.Kind == wire.Transfer_CHUNK && m.Sequence == t.sequence && t.asked > 0:
-		r.stage(t, m)
+		size := int64(len(m.Chunk) + len(m.Header.GetAttachment()))
+		r.window.arrived(size, r.host.Now()-t.askedAt)
+		t.early, t.asked, t.deadline, t.sequence, t.received = m, 0, never, t.sequence+1, t.received+size
+		if !t.lent {
+			r.stage(t)
+		}
 	}
 }
 
@@ -145,7 +157,7 @@ func (r *Receiver) consider(t *incoming) {
 		return
 	}
 	now := r.host.Now()
-	t.toldAt, t.lentAt, t.turn = now, now, now+time.Duration(t.priority)*yieldsFor
+	t.toldAt, t.lentAt, t.deadline, t.turn = now, now, never, now+time.Duration(t.priority)*yieldsFor
 	r.active, t.lent = append(r.active, t), true
 	slices.SortStableFunc(r.active, func(a, b *incoming) int { return cmp.Compare(a.turn, b.turn) })
 	r.installer.Check(h, func(err error) {
@@ -190,8 +202,11 @@ func (r *Receiver) resume(t *incoming, err error) {
 		r.end(t, err)
 		return
 	}
-	t.lent, t.deadline = false, never
-	r.advance()
+	if t.lent, t.following = false, false; t.early != nil {
+		r.stage(t)
+	} else {
+		r.advance()
+	}
 }
 
 // timeStep is called when a step of the receiver's own has ended.
@@ -216,7 +231,7 @@ func (r *Receiver) advance() {
 	}
 	chunk, open := r.window.chunkBytes(), true
 	for _, t := range r.active {
-		if t.lent || t.staged == nil || t.asked > 0 {
+		if !t.wantsChunk() {
 			continue
 		}
 		size := max(min(t.bytes-t.received, chunk), 1)
@@ -232,18 +247,17 @@ func (r *Receiver) advance() {
 	}
 }
 
-func (r *Receiver) stage(t *incoming, m *wire.Transfer) {
-	size := int64(len(m.Chunk) + len(m.Header.GetAttachment()))
-	r.window.arrived(size, r.host.Now()-t.askedAt)
-	t.lent, t.lentAt, t.asked = true, r.host.Now(), 0
-	t.sequence++
-	t.received += size
+// stage begins on the chunk that has come.
+func (r *Receiver) stage(t *incoming) {
+	m := t.early
+	t.lent, t.lentAt, t.early = true, r.host.Now(), nil
 	if m.Header != nil {
 		t.header.Attachment = append(t.header.Attachment, m.Header.Attachment...)
 		r.resume(t, nil)
 		return
 	}
-	if !t.compared || t.witness != nil {
+	t.following = !m.Last
+	if r.advance(); !t.compared || t.witness != nil {
 		r.add(t, m)
 		return
 	}
@@ -284,7 +298,7 @@ func (r *Receiver) install(t *incoming) {
 
 // end is the one way out for a transfer that has a slot.
 func (r *Receiver) end(t *incoming, err error) {
-	t.lent, t.asked = true, 0
+	t.lent, t.following, t.asked, t.early = true, false, 0, nil
 	finish := func() {
 		r.active = slices.DeleteFunc(r.active, func(other *incoming) bool { return other == t })
 		r.slots[t.priority].release(t.bytes)

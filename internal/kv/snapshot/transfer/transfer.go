@@ -3,8 +3,8 @@
 //	sender                     receiver
 //	OFFER(header)  --------->  checks, and reserves room
 //	               <---------  NEXT(0)
-//	CHUNK(0)       --------->  stages it
-//	               <---------  NEXT(1) ...
+//	CHUNK(0)       --------->
+//	               <---------  NEXT(1), and stages chunk 0 meanwhile ...
 //	CHUNK(n, last) --------->  installs
 //	               <---------  INSTALLED, or at any point REFUSED
 //
