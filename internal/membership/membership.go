@@ -99,6 +99,10 @@ type Membership struct {
 	unanswered map[place]silence
 	// informedBy has the stores whose news has once been read to its end.
 	informedBy map[uint64]bool
+	// turn is full while a neighbor is sending many routes.
+	turn chan struct{}
+	// routesHeard counts those that neighbors have sent, news or not.
+	routesHeard atomic.Int64
 	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
 	aliveHash uint64
 	stirredAt time.Time
@@ -121,7 +125,7 @@ func newMembership(cfg Config) *Membership {
 		protocol: NewProtocol(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
 		adopted:  cfg.Saved.identity != nil,
 		seeds:    map[string]uint64{}, searches: map[string]*search{}, undialed: map[place]bool{}, unanswered: map[place]silence{},
-		cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, neighbors: map[place]context.CancelFunc{},
+		cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, turn: make(chan struct{}, 1), neighbors: map[place]context.CancelFunc{},
 	}
 	m.roster, m.lodger = m.protocol.roster, newLodger(m)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -137,6 +141,7 @@ func newMembership(cfg Config) *Membership {
 // returns one that is closed, and only tells what the folder knows.
 func Start(cfg Config) (*Membership, error) {
 	m := newMembership(cfg)
+	cfg.Directory.Sums() // it keeps them from now on, and would take seconds to begin once it is large
 	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.exchangeNews(m.ctx, c) })
 	if id := cfg.Saved.identity; id != nil {
 		err := m.checkOriginal()

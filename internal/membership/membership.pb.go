@@ -1804,10 +1804,12 @@ func (x *Welcome) GetDiscarded() []uint64 {
 // Cursor is a position in one run of a node's changes. Each side of the news
 // lane first sends the cursor that it had reached in the other's.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Routes        uint64                 `protobuf:"varint,2,opt,name=routes,proto3" json:"routes,omitempty"`
-	Records       uint64                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Routes  uint64                 `protobuf:"varint,2,opt,name=routes,proto3" json:"routes,omitempty"`
+	Records uint64                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
+	// Only in that first message: the sender answers News.wants_sums.
+	Compares      bool `protobuf:"varint,4,opt,name=compares,proto3" json:"compares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,13 +1865,26 @@ func (x *Cursor) GetRecords() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetCompares() bool {
+	if x != nil {
+		return x.Compares
+	}
+	return false
+}
+
 type News struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reached *Cursor                `protobuf:"bytes,1,opt,name=reached,proto3" json:"reached,omitempty"`
 	Routes  []*seampb.Route        `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	Records []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// A hash of the stores that the sender's failure detector has as alive.
-	Alive         uint64 `protobuf:"fixed64,4,opt,name=alive,proto3" json:"alive,omitempty"`
+	Alive uint64 `protobuf:"fixed64,4,opt,name=alive,proto3" json:"alive,omitempty"`
+	// The sender has many routes that it is not sending yet.
+	Withholds bool `protobuf:"varint,5,opt,name=withholds,proto3" json:"withholds,omitempty"`
+	// It will send them once it has the other's sums.
+	WantsSums bool `protobuf:"varint,6,opt,name=wants_sums,json=wantsSums,proto3" json:"wants_sums,omitempty"`
+	// The answer to that: the sums of the sender's directory.
+	Sums          []uint64 `protobuf:"fixed64,7,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1930,6 +1945,27 @@ func (x *News) GetAlive() uint64 {
 		return x.Alive
 	}
 	return 0
+}
+
+func (x *News) GetWithholds() bool {
+	if x != nil {
+		return x.Withholds
+	}
+	return false
+}
+
+func (x *News) GetWantsSums() bool {
+	if x != nil {
+		return x.WantsSums
+	}
+	return false
+}
+
+func (x *News) GetSums() []uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
 }
 
 var File_internal_membership_membership_proto protoreflect.FileDescriptor
@@ -2105,16 +2141,21 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\x04wall\x182 \x01(\x10R\x04wall\x124\n" +
 	"\arecords\x18\a \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12!\n" +
 	"\ftrusts_saved\x18\b \x01(\bR\vtrustsSaved\x12\x1c\n" +
-	"\tdiscarded\x18\t \x03(\x04R\tdiscarded\"L\n" +
+	"\tdiscarded\x18\t \x03(\x04R\tdiscarded\"h\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\x04R\x06routes\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\x04R\arecords\"\xb0\x01\n" +
+	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x1a\n" +
+	"\bcompares\x18\x04 \x01(\bR\bcompares\"\x81\x02\n" +
 	"\x04News\x124\n" +
 	"\areached\x18\x01 \x01(\v2\x1a.seam.membership.v1.CursorR\areached\x12&\n" +
 	"\x06routes\x18\x02 \x03(\v2\x0e.seam.v1.RouteR\x06routes\x124\n" +
 	"\arecords\x18\x03 \x03(\v2\x1a.seam.membership.v1.RecordR\arecords\x12\x14\n" +
-	"\x05alive\x18\x04 \x01(\x06R\x05aliveB,Z*github.com/seamkv/seam/internal/membershipb\x06proto3"
+	"\x05alive\x18\x04 \x01(\x06R\x05alive\x12\x1c\n" +
+	"\twithholds\x18\x05 \x01(\bR\twithholds\x12\x1d\n" +
+	"\n" +
+	"wants_sums\x18\x06 \x01(\bR\twantsSums\x12\x12\n" +
+	"\x04sums\x18\a \x03(\x06R\x04sumsB,Z*github.com/seamkv/seam/internal/membershipb\x06proto3"
 
 var (
 	file_internal_membership_membership_proto_rawDescOnce sync.Once

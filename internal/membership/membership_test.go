@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -40,6 +41,8 @@ type host struct {
 	only     string
 	versions Versions
 	past     []*wire.Reach
+	// routes is its directory, or nil if each start has an empty one.
+	routes *directory.Table
 }
 
 type fakeStore struct{ h *host }
@@ -90,7 +93,7 @@ func (h *host) start(seeds ...*host) {
 		h.t.Fatal(err)
 	}
 	cfg := Config{
-		FS: h.disk, Saved: saved, Endpoint: h.port.Attach(h.store, h.addr), Directory: directory.New(),
+		FS: h.disk, Saved: saved, Endpoint: h.port.Attach(h.store, h.addr), Directory: cmp.Or(h.routes, directory.New()),
 		DeadAfter: time.Second, Logger: slog.New(slog.DiscardHandler),
 		Facts: func() *Facts { return &Facts{Usage: &Usage{Replicas: h.replicas.Load()}} },
 		Store: fakeStore{h}, Self: Self{Incarnation: h.incarnation, Boot: rand.Uint64() | 1, Cluster: h.only, Versions: h.versions, Past: h.past},

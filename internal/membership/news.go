@@ -5,10 +5,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/net/transport"
 )
 
@@ -16,6 +18,10 @@ import (
 // every change to its routes and records, whoever it came from. Changes that are
 // superseded before their turn are skipped, so a neighbor that is slow or new gets
 // the present state and no history.
+//
+// A new neighbor has most routes already, and a node that has just started needs them from only one. So an end that
+// has many to send first asks for the other's sums, and leaves out the parts that agree. A node gives its sums
+// to one neighbor at a time, whose turn lasts until a message that is not full.
 const (
 	// chosenNeighbors is how many a node picks. About as many again pick it.
 	chosenNeighbors = 3
@@ -28,6 +34,7 @@ const (
 	newsTimeout = 3 * time.Second
 
 	routesPerMessage = 512
+	manyRoutes       = 8 * routesPerMessage
 	maxNews          = 16 << 20
 )
 
@@ -111,28 +118,54 @@ func (m *Membership) stayInTouch(ctx context.Context, p place) {
 func (m *Membership) exchangeNews(ctx context.Context, c *transport.Conn) {
 	defer c.Close()
 	m.mu.Lock()
-	reached := cmp.Or(m.cursors[c.Peer.Store], new(Cursor))
+	reached := cmp.Or(m.cursors[c.Peer.Store].CloneVT(), new(Cursor))
 	m.mu.Unlock()
 	from := new(Cursor)
+	reached.Compares = true
 	c.SetDeadline(time.Now().Add(newsTimeout))
 	if c.Send(reached) != nil || c.Receive(from, maxGreeting) != nil {
 		return
 	}
-	if from.Run != m.run {
+	x := &exchange{compares: from.Compares, asked: make(chan struct{}, 1), sums: make(chan []uint64, 1)}
+	if from.Compares = false; from.Run != m.run {
 		from = &Cursor{Run: m.run}
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	var sender sync.WaitGroup
-	told := new(told)
 	sender.Go(func() {
-		m.sendNews(ctx, c, from, told)
+		m.sendNews(ctx, c, from, x)
 		c.Close()
 	})
-	m.receiveNews(c, told)
+	m.receiveNews(c, x)
 	cancel()
 	c.Close()
 	sender.Wait()
+	m.endTurn(x)
+}
+
+// An exchange is what the sender and the receiver of one connection share.
+type exchange struct {
+	told
+	// compares is set unless the other end is too old to give its sums.
+	compares bool
+	// asked says that the other end wants this node's sums, and sums brings its own.
+	asked   chan struct{}
+	sums    chan []uint64
+	hasTurn atomic.Bool
+}
+
+func (m *Membership) endTurn(x *exchange) {
+	if x.hasTurn.Swap(false) {
+		<-m.turn
+	}
+}
+
+// beginning reports whether the node is getting its first directory, all of which its neighbors have.
+func (m *Membership) beginning() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.turn) > 0 && len(m.informedBy) == 0
 }
 
 // told is the routes that a neighbor has lately sent. Sending it none of those halves the news.
@@ -167,15 +200,25 @@ func (t *told) takeOut(routes []*seampb.Route) []*seampb.Route {
 	return slices.DeleteFunc(routes, func(r *seampb.Route) bool { return known[versionOf(r)] })
 }
 
-func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor, told *told) {
+func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor, x *exchange) {
 	idle := time.NewTimer(newsIdle)
 	defer idle.Stop()
-	for overdue := false; ; {
+	// shared is known for one run of full messages. turn is nil unless the other end is waiting for one.
+	var shared *directory.Shared
+	var turn chan<- struct{}
+	for overdue, waits := false, false; ; {
 		news := &News{Reached: at}
 		moreRoutes := m.cfg.Directory.Changed()
-		news.Routes, at.Routes = m.cfg.Directory.Changes(at.Routes, routesPerMessage)
-		if len(news.Routes) < routesPerMessage { // a full message says that more is to come
-			news.Routes = told.takeOut(news.Routes)
+		if turn != nil && x.hasTurn.Load() {
+			news.Sums, turn, overdue = m.cfg.Directory.Sums(), nil, true
+		}
+		if shared == nil && x.compares && m.cfg.Directory.Position()-at.Routes > manyRoutes {
+			if !waits && !m.beginning() {
+				waits, overdue = true, true
+			}
+			news.Withholds, news.WantsSums = true, waits
+		} else if news.Routes, at.Routes = m.cfg.Directory.ChangesBeside(*cmp.Or(shared, new(directory.Shared)), at.Routes, routesPerMessage); len(news.Routes) < routesPerMessage {
+			news.Routes, shared = x.takeOut(news.Routes), nil // a full message says that more is to come
 		}
 		m.mu.Lock()
 		moreRecords := m.spread
@@ -200,6 +243,15 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 		select {
 		case <-moreRoutes:
 		case <-moreRecords:
+		case <-x.asked:
+			turn = m.turn
+			continue
+		case turn <- struct{}{}:
+			x.hasTurn.Store(true)
+			continue
+		case sums := <-x.sums:
+			shared, waits, overdue = new(m.cfg.Directory.Compare(sums)), false, true
+			continue
 		case <-idle.C:
 			overdue = true
 		case <-ctx.Done():
@@ -211,21 +263,19 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 	}
 }
 
-// mostUnlearned bounds the routes that a connection keeps from the directory.
-const mostUnlearned = 1 << 19
-
 // receiveNews learns a long run of routes in a few large steps, which grow with the directory.
-func (m *Membership) receiveNews(c *transport.Conn, told *told) {
+func (m *Membership) receiveNews(c *transport.Conn, x *exchange) {
 	var routes []*seampb.Route
+	var thrift directory.Thrift
 	var reached *Cursor
 	learn := func() {
 		m.cfg.Directory.LearnAll(routes)
-		routes = nil
+		routes, thrift = nil, directory.Thrift{}
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.cursors[c.Peer.Store] = reached
 	}
-	for {
+	for asked := false; ; {
 		news := new(News)
 		c.SetDeadline(time.Now().Add(newsTimeout))
 		if c.Receive(news, maxNews) != nil {
@@ -236,17 +286,33 @@ func (m *Membership) receiveNews(c *transport.Conn, told *told) {
 		}
 		// Records first, so that a store has an address by the time a route names it.
 		m.hear(news.Records)
-		told.note(news.Routes)
-		routes, reached = append(routes, slices.DeleteFunc(slices.Clone(news.Routes), m.cfg.Directory.Knows)...), news.Reached
+		if m.routesHeard.Add(int64(len(news.Routes))); len(news.Sums) > 0 {
+			select {
+			case x.sums <- news.Sums:
+			default: // they were not asked for
+			}
+		}
 		last := len(news.Routes) < routesPerMessage
-		if last || len(routes) >= min(m.cfg.Directory.Len(), mostUnlearned) {
+		if last {
+			x.note(news.Routes)
+		}
+		for _, route := range slices.DeleteFunc(news.Routes, m.cfg.Directory.Knows) {
+			thrift.Share(route)
+			routes = append(routes, route)
+		}
+		reached = news.Reached
+		if last || m.cfg.Directory.WorthLearning(len(routes)) {
 			learn()
 		}
 		m.compareAlive(place{c.Peer.Store, c.Peer.Addr}, news.Alive)
-		if last {
+		if news.WantsSums && !asked {
+			signal(x.asked)
+		}
+		if asked = news.WantsSums; last && !news.Withholds {
 			m.mu.Lock()
 			m.informedBy[c.Peer.Store] = true
 			m.mu.Unlock()
+			m.endTurn(x)
 		}
 	}
 }

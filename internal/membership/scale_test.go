@@ -3,21 +3,27 @@
 package membership
 
 import (
+	"flag"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/internal/cluster/directory"
 )
+
+// cpu returns the nanoseconds that the process has used.
+func cpu() float64 {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return float64(usage.Utime.Nano() + usage.Stime.Nano())
+}
 
 // cpuForEach returns the share of a core that each host uses while each runs every 100 ms.
 func cpuForEach(hosts []*host, each func(*host)) float64 {
-	cpu := func() float64 {
-		var usage syscall.Rusage
-		syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-		return float64(usage.Utime.Nano() + usage.Stime.Nano())
-	}
 	began, before := time.Now(), cpu()
 	for range 100 {
 		for _, h := range hosts {
@@ -50,5 +56,39 @@ func BenchmarkScale(b *testing.B) {
 			b.ReportMetric(slices.Max(spreads).Seconds()*1e3, "ms-slowest-route")
 			b.ReportMetric(float64(runtime.NumGoroutine())/float64(n), "goroutines/node")
 		})
+	}
+}
+
+var manyRanges = flag.Int("ranges", 200_000, "for BenchmarkStartAmongManyRanges")
+
+// BenchmarkStartAmongManyRanges restarts a node that has three neighbors. The CPU is that of all four.
+func BenchmarkStartAmongManyRanges(b *testing.B) {
+	hosts := form(newHosts(b, 4))
+	routes := tiles(*manyRanges, hosts[0].store, hosts[1].store, hosts[2].store)
+	rand.Shuffle(len(routes), func(i, j int) { routes[i], routes[j] = routes[j], routes[i] })
+	for _, h := range hosts {
+		h.kill()
+	}
+	for _, h := range hosts[:3] {
+		h.routes = directory.New()
+		for part := range slices.Chunk(slices.Clone(routes), len(routes)/4+1) {
+			h.routes.LearnAll(part)
+		}
+	}
+	settle := func(hosts []*host) {
+		for last := -1; last != heard(hosts) || !hosts[len(hosts)-1].Informed(); time.Sleep(2 * time.Second) {
+			last = heard(hosts)
+		}
+	}
+	for _, h := range hosts[:3] {
+		h.start()
+	}
+	settle(hosts[:3])
+	for b.Loop() {
+		before, spent := heard(hosts[:3]), cpu()
+		hosts[3].start()
+		settle(hosts)
+		b.ReportMetric((cpu()-spent)/1e9, "cpu-s")
+		b.ReportMetric(float64(heard(hosts)-before)/float64(*manyRanges), "sent/route")
 	}
 }

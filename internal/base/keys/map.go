@@ -261,3 +261,33 @@ func (x *Map[V]) Assign(span Span, value V) *Map[V] {
 	}
 	return x.With(span, pieces)
 }
+
+// Diff tells how a map's values differ from an older one's, which may be nil: it calls count with 1 for some of the
+// map's pieces, and with -1 for some of the older's. The rest are the same in both, and cost no time.
+func (x *Map[V]) Diff(older *Map[V], count func(value V, delta int)) {
+	levels, heights := [2][]*node[V]{{&x.root}}, [2]int{x.height}
+	if older != nil {
+		levels[1], heights[1] = []*node[V]{&older.root}, older.height
+	}
+	for height := max(heights[0], heights[1]); height >= 0; height-- {
+		sides := map[*node[V]]int{}
+		for _, n := range slices.Concat(levels[0], levels[1]) {
+			sides[n]++
+		}
+		for side, level := range levels {
+			if heights[side] < height {
+				continue
+			}
+			levels[side] = nil
+			for _, n := range level {
+				if sides[n] > 1 {
+					continue
+				}
+				levels[side] = append(levels[side], n.children...)
+				for _, value := range n.values {
+					count(value, 1-2*side)
+				}
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package keys
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 )
@@ -50,6 +51,8 @@ func TestDeepMapAgreesWithAModelAndShrinks(t *testing.T) {
 	}
 	m, model, rnd := NewMap[int](), make([]int, n), rand.New(rand.NewPCG(3, 4))
 	step := 0
+	var older *Map[int]
+	pieces := map[int]int{} // by value, as Diff has told
 	assign := func(times, longest int) {
 		for range times {
 			step++
@@ -60,8 +63,11 @@ func TestDeepMapAgreesWithAModelAndShrinks(t *testing.T) {
 				model[i] = step
 			}
 		}
-		i := 0
+		m.Diff(older, func(value, delta int) { pieces[value] += delta })
+		older = m
+		i, untold := 0, maps.Clone(pieces)
 		for p := range m.Overlapping(Span{}) {
+			untold[p.Value]--
 			if !bytes.Equal(p.Start, key(i)) || m.At(p.Start) != model[i] || p.Value != model[i] || m.Before(p.End).Value != p.Value {
 				t.Fatalf("step %d: the piece at key %d is %v", step, i, p)
 			}
@@ -71,12 +77,16 @@ func TestDeepMapAgreesWithAModelAndShrinks(t *testing.T) {
 				}
 			}
 		}
-		if i != n {
-			t.Fatalf("step %d: the pieces end at key %d", step, i)
+		if maps.DeleteFunc(untold, func(_, n int) bool { return n == 0 }); i != n || len(untold) > 0 {
+			t.Fatalf("step %d: the pieces end at key %d, and Diff is wrong about %d values", step, i, len(untold))
 		}
 	}
 	if assign(40_000, 1); m.height != 2 {
 		t.Fatalf("it has %d levels of branches", m.height)
+	}
+	looked := 0
+	if m.Assign(Span{key(500), key(501)}, -1).Diff(m, func(int, int) { looked++ }); looked > 4*leafSize {
+		t.Errorf("Diff looks at %d pieces for one change", looked)
 	}
 	for _, longest := range []int{100, 100, 1000, 1000, 10_000, 30_000, n} {
 		assign(30, longest)

@@ -3,13 +3,17 @@ package directory
 import (
 	"bytes"
 	"cmp"
-	"iter"
+	"encoding/binary"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/prefetch"
 )
+
+// WorthLearning reports whether so many routes, of a long run, should be learned now. LearnAll costs time for the whole
+// table, so the steps grow with that, as far as it may keep Learn waiting.
+func (t *Table) WorthLearning(routes int) bool { return routes >= min(3*t.Len(), 3<<18) }
 
 // rebuildShare is the part of the table from which routes are sooner merged with all of it than learned one by one.
 const rebuildShare = 8
@@ -27,14 +31,22 @@ func (t *Table) LearnAll(routes []*seampb.Route) {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	seq, rest := t.seq, slices.AppendSeq(make([]piece, 0, len(t.entries)+1), t.index.Load().Overlapping(keys.Span{}))
-	merged := append(make([]piece, 0, len(rest)+len(routes)), rest[0])
-	rest = rest[1:]
+	seq, index := t.seq, t.index.Load()
+	merged := make([]piece, 0, 3*(len(t.entries)+len(routes))/2+1)
+	// reach copies old pieces until merged covers the keys before an end.
+	var ahead []piece
+	var buffer [256]piece
+	reach := func(end []byte) {
+		for ; len(merged) == 0 || keys.CompareEnds(merged[len(merged)-1].End, end) < 0; ahead = ahead[1:] {
+			if len(ahead) == 0 {
+				ahead = piecesAfter(index, merged, buffer[:0])
+			}
+			merged = append(merged, ahead[0])
+		}
+	}
 	prefetch.Each(sorted, routeDepth, prefetchRoute, func(next *sortedRoute) {
 		news := piece{Span: next.route.Range.Span(), Value: next.route}
-		for len(rest) > 0 && keys.Before(rest[0].Start, news.End) {
-			merged, rest = append(merged, rest[0]), rest[1:]
-		}
+		reach(news.End)
 		from, to := len(merged)-1, len(merged)
 		for ; bytes.Compare(merged[from].Start, news.Start) > 0; from-- {
 			if !keys.Before(merged[from].Start, news.End) {
@@ -46,37 +58,61 @@ func (t *Table) LearnAll(routes []*seampb.Route) {
 		}
 	})
 	if t.seq != seq {
-		t.publish(keys.MapOf(append(merged, rest...)))
+		reach(nil)
+		t.publish(keys.MapOf(merged))
 	}
 }
 
-// All yields what Span returns for the whole keyspace, and has fetched each route into the processor's cache.
-func (t *Table) All() iter.Seq[*seampb.Route] {
-	return func(yield func(*seampb.Route) bool) {
-		var group []piece
-		cut, more := map[*seampb.Route]bool{}, true // as in Span
-		flush := func() {
-			prefetch.Each(group, routeDepth, func(p *piece, depth int) { fetchRoute(p.Value, depth) }, func(p *piece) {
-				if more && !cut[p.Value] {
-					if more = yield(p.Value); !bytes.Equal(p.End, p.Value.Range.End) {
-						cut[p.Value] = true
-					}
-				}
-			})
-			group = group[:0]
-		}
-		for p := range t.index.Load().Overlapping(keys.Span{}) {
-			if p.Value != nil {
-				group = append(group, p)
-			}
-			if len(group) == prefetch.Group {
-				if flush(); !more {
-					return
-				}
-			}
-		}
-		flush()
+// piecesAfter fills an empty list with those of a map's pieces that follow some others.
+func piecesAfter(index *keys.Map[*seampb.Route], earlier, pieces []piece) []piece {
+	var rest keys.Span
+	if len(earlier) > 0 {
+		rest.Start = earlier[len(earlier)-1].End
 	}
+	for p := range index.Overlapping(rest) {
+		if pieces = append(pieces, p); len(pieces) == cap(pieces) {
+			break
+		}
+	}
+	return pieces
+}
+
+// A Follower keeps up with a table, in time that grows with the changes and not with the table. The zero value has seen nothing.
+type Follower struct{ seen *keys.Map[*seampb.Route] }
+
+// CatchUp tells how many more or fewer stretches of keys each route is now the newest for. Nil stands for those that have no route.
+func (f *Follower) CatchUp(t *Table, count func(route *seampb.Route, pieces int)) {
+	type change struct {
+		route  *seampb.Route
+		pieces int
+	}
+	var changes []change
+	now, gone := t.index.Load(), map[*seampb.Route]int{}
+	now.Diff(f.seen, func(route *seampb.Route, delta int) {
+		if delta > 0 {
+			changes = append(changes, change{route, delta})
+		} else {
+			gone[route]++
+		}
+	})
+	f.seen = now
+	changes = slices.DeleteFunc(changes, func(c change) bool { // most only share a leaf with a change
+		stays := gone[c.route] > 0
+		if stays {
+			gone[c.route]--
+		}
+		return stays
+	})
+	for route, pieces := range gone {
+		if pieces > 0 {
+			changes = append(changes, change{route, -pieces})
+		}
+	}
+	prefetch.Each(changes, routeDepth, func(c *change, depth int) {
+		if c.route != nil {
+			fetchRoute(c.route, depth)
+		}
+	}, func(c *change) { count(c.route, c.pieces) })
 }
 
 // A sortedRoute has the bytes of its start that most likely tell it from the others.
@@ -137,4 +173,33 @@ func fetchRoute(route *seampb.Route, depth int) {
 			prefetch.Value(m)
 		}
 	}
+}
+
+// A Thrift makes routes share what they have in common, which is a third of their memory and half of their objects.
+type Thrift struct {
+	members map[string][]*seampb.Member
+	cluster string
+	key     []byte
+}
+
+// Share changes a route that has just been decoded, but not what it says.
+func (t *Thrift) Share(route *seampb.Route) {
+	d := route.Range
+	if d.Cluster != t.cluster {
+		t.cluster = d.Cluster
+	}
+	d.Cluster, t.key = t.cluster, t.key[:0]
+	for _, m := range d.Members {
+		size := m.SizeVT()
+		t.key = append(binary.AppendUvarint(t.key, uint64(size)), make([]byte, size)...)
+		_, _ = m.MarshalToSizedBufferVT(t.key) // it fills the end, which has room
+	}
+	if same, ok := t.members[string(t.key)]; ok {
+		d.Members = same
+		return
+	} else if t.members == nil {
+		t.members = map[string][]*seampb.Member{}
+	}
+	d.Members = slices.Clip(d.Members)
+	t.members[string(t.key)] = d.Members
 }

@@ -29,6 +29,7 @@ type Table struct {
 	bySeq   *btree.BTreeG[*entry]
 	seq     uint64
 	voters  voterSets
+	sums    []uint64      // by part, and nil until someone asks
 	changed chan struct{} // nil until someone waits
 	cluster *string       // nil if routes of any cluster are taken
 }
@@ -37,7 +38,8 @@ type Table struct {
 type entry struct {
 	route  *seampb.Route
 	seq    uint64
-	pieces int
+	pieces int32
+	part   uint32
 }
 
 // New returns an empty table.
@@ -69,6 +71,7 @@ func (t *Table) Forget() {
 
 func (t *Table) forget() {
 	clear(t.entries)
+	clear(t.sums)
 	clear(t.voters.routes)
 	t.voters.listed = nil
 	t.bySeq.Clear(false)
@@ -123,10 +126,11 @@ func (t *Table) isForeign(route *seampb.Route) bool {
 // enter records a route that is news, and returns what becomes of the pieces that it overlaps.
 func (t *Table) enter(route *seampb.Route, old []piece) []piece {
 	t.seq++
-	e := &entry{route: route, seq: t.seq}
+	e := &entry{route: route, seq: t.seq, part: partOf(route)}
 	t.entries[route] = e
 	t.bySeq.ReplaceOrInsert(e)
 	t.voters.count(route, +1)
+	t.sum(e)
 	replacement := overlay(old, route)
 	t.count(replacement, +1)
 	t.count(old, -1)
@@ -181,13 +185,14 @@ func overlay(pieces []piece, route *seampb.Route) (result []piece) {
 }
 
 // count notes that pieces have come or gone, and forgets routes that have none left.
-func (t *Table) count(pieces []piece, delta int) {
+func (t *Table) count(pieces []piece, delta int32) {
 	for _, p := range pieces {
 		if e := t.entries[p.Value]; e != nil {
 			if e.pieces += delta; e.pieces == 0 {
 				delete(t.entries, p.Value)
 				t.bySeq.Delete(e)
 				t.voters.count(e.route, -1)
+				t.sum(e)
 			}
 		}
 	}
@@ -259,17 +264,39 @@ func (t *Table) Gaps(span keys.Span) (gaps []keys.Span) {
 // superseded by now, oldest first, and the position to go on from. Position 0
 // is the beginning, and a limit of 0 is no limit.
 func (t *Table) Changes(since uint64, limit int) (routes []*seampb.Route, next uint64) {
+	return t.ChangesBeside(Shared{}, since, limit)
+}
+
+// walkedAtOnce bounds the time for which Changes keeps Learn waiting.
+const walkedAtOnce = 4096
+
+// ChangesBeside is Changes without the routes that another table is known to have.
+func (t *Table) ChangesBeside(shared Shared, since uint64, limit int) (routes []*seampb.Route, next uint64) {
+	for more := true; more; since = next {
+		t.mu.Lock()
+		walked := 0
+		next, more = t.seq, false
+		t.bySeq.AscendGreaterOrEqual(&entry{seq: since + 1}, func(e *entry) bool {
+			if !shared.has(e) {
+				routes = append(routes, e.route)
+			}
+			full := limit > 0 && len(routes) == limit
+			if walked++; !full && walked < walkedAtOnce {
+				return true
+			}
+			next, more = e.seq, !full
+			return false
+		})
+		t.mu.Unlock()
+	}
+	return routes, next
+}
+
+// Position is the one after the table's latest change. Each route that it learns takes one.
+func (t *Table) Position() uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	next = t.seq
-	t.bySeq.AscendGreaterOrEqual(&entry{seq: since + 1}, func(e *entry) bool {
-		routes = append(routes, e.route)
-		if len(routes) == limit {
-			next = e.seq
-		}
-		return len(routes) != limit
-	})
-	return routes, next
+	return t.seq
 }
 
 // Changed returns a channel that is closed at the table's next change. To miss

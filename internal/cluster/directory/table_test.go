@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -55,6 +56,7 @@ func TestNewestWins(t *testing.T) {
 func TestAgainstModel(t *testing.T) {
 	const letters = "abcdefghijkl"
 	for seed := range uint64(300) {
+		watcher, followed := new(Follower), map[*seampb.Route]int{}
 		rnd := rand.New(rand.NewPCG(seed, 0))
 		bound := func() string {
 			i := rnd.IntN(len(letters) + 1)
@@ -108,8 +110,10 @@ func TestAgainstModel(t *testing.T) {
 			if got := table.Span(keys.Span{}, 0); !slices.Equal(got, want) {
 				t.Fatalf("seed %d: Span = %v, want %v", seed, got, want)
 			}
-			if got := slices.Collect(table.All()); !slices.Equal(got, want) {
-				t.Fatalf("seed %d: All = %v, want %v", seed, got, want)
+			watcher.CatchUp(table, func(r *seampb.Route, pieces int) { followed[r] += pieces })
+			maps.DeleteFunc(followed, func(r *seampb.Route, pieces int) bool { return r == nil || pieces == 0 })
+			if len(followed) != len(want) || slices.ContainsFunc(want, func(r *seampb.Route) bool { return followed[r] <= 0 }) {
+				t.Fatalf("seed %d: a follower has %v, want %v", seed, followed, want)
 			}
 			if got := table.Span(keys.Span{}, 2); !slices.Equal(got, want[:min(2, len(want))]) {
 				t.Fatalf("seed %d: Span with a limit = %v, of %v", seed, got, want)

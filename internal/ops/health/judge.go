@@ -68,8 +68,8 @@ type judge struct {
 	// shrunk is set if the cluster once had enough nodes for three replicas, and has no more.
 	shrunk   bool
 	findings map[finding]*seampb.Finding
-	// found counts the calls of find.
-	found int
+	// ranges is how many the one that is being judged stands for.
+	ranges uint32
 }
 
 type finding struct {
@@ -80,35 +80,55 @@ type finding struct {
 // Asked returns how many replicas the policies ask for a span, which its range may be yet to hear.
 type Asked func(keys.Span) int
 
-// Judge describes a cluster, in time that is linear in its stores and ranges. It keeps
-// the nodes, and fills in their counts of replicas and leaders.
+// Judge is Census.Judge, for one time only.
 func Judge(nodes []*Node, table *directory.Table, cluster *placement.Cluster, asked Asked) *seampb.StatusResponse {
-	routes, kinds := sortOut(table.All(), asked)
+	return NewCensus(table, asked).Judge(nodes, cluster)
+}
+
+// Judge describes a cluster. It looks at the routes that have changed since the last time, and at the ranges of the
+// stores that ail. It keeps the nodes, and fills in their counts of replicas and leaders.
+func (c *Census) Judge(nodes []*Node, cluster *placement.Cluster) *seampb.StatusResponse {
+	c.follower.CatchUp(c.table, c.count)
 	j := judge{
-		StatusResponse: &seampb.StatusResponse{Ranges: uint32(len(routes))},
-		nodes:          make(map[uint64]*Node, len(nodes)), cluster: cluster, asked: asked, findings: map[finding]*seampb.Finding{},
+		StatusResponse: new(seampb.StatusResponse), ranges: 1,
+		nodes: make(map[uint64]*Node, len(nodes)), cluster: cluster, asked: c.asked, findings: map[finding]*seampb.Finding{},
 	}
+	named := map[uint64]bool{}
 	for _, n := range nodes {
 		j.nodes[n.Store] = n
+		for _, t := range n.Troubles {
+			for _, id := range t.Ranges {
+				named[id] = true
+			}
+		}
 	}
-	for _, k := range kinds {
-		for _, m := range k.first.Range.Members {
+	for _, k := range c.kinds {
+		count := uint32(len(k.routes))
+		j.Ranges += count
+		for _, m := range k.sample.Range.Members {
 			n := j.node(m.Store)
-			if n.Replicas += k.count; m.Store == k.first.Leader && n.live() {
-				n.Leaders += k.count
+			if n.Replicas += count; m.Store == k.sample.Leader && n.live() {
+				n.Leaders += count
 			}
 		}
 	}
 	j.listNodes()
-	for _, gap := range table.Gaps(keys.Span{}) {
-		j.Unavailable++
-		j.find(seampb.Finding_UNAVAILABLE, 0, fmt.Sprintf("no node that is up is known to hold %v", gap))
-	}
-	for _, r := range routes {
-		if before := j.found; !r.kind.sound {
-			j.judgeRange(r.Route)
-			r.kind.sound = j.found == before && j.untroubled(r.Route)
+	if c.gaps > 0 {
+		for _, gap := range c.table.Gaps(keys.Span{}) {
+			j.Unavailable++
+			j.find(seampb.Finding_UNAVAILABLE, 0, fmt.Sprintf("no node that is up is known to hold %v", gap))
 		}
+	}
+	var delegates []delegate
+	for _, k := range c.kinds {
+		if !j.sound(k) {
+			delegates = append(delegates, k.delegates(named)...)
+		}
+	}
+	slices.SortFunc(delegates, byID)
+	for _, d := range delegates {
+		j.ranges = d.ranges
+		j.judgeRange(d.Route)
 	}
 	slices.SortStableFunc(j.Findings, func(a, b *seampb.Finding) int {
 		return cmp.Or(cmp.Compare(a.Effect, b.Effect), cmp.Compare(b.Count, a.Count))
@@ -159,13 +179,12 @@ func (j *judge) listNodes() {
 }
 
 func (j *judge) find(effect seampb.Finding_Effect, rangeID uint64, reason string) {
-	j.found++
 	f := j.findings[finding{effect, reason}]
 	if f == nil {
 		f = &seampb.Finding{Effect: effect, Reason: reason}
 		j.findings[finding{effect, reason}], j.Findings = f, append(j.Findings, f)
 	}
-	if f.Count++; rangeID != 0 && len(f.Ranges) < examples {
+	if f.Count += j.ranges; rangeID != 0 && len(f.Ranges) < examples {
 		f.Ranges = append(f.Ranges, rangeID)
 	}
 }
@@ -210,7 +229,7 @@ func (j *judge) judgeRange(route *seampb.Route) {
 		short, faults = true, append(faults, TooFewLeft)
 	}
 	if short {
-		j.UnderReplicated++
+		j.UnderReplicated += j.ranges
 	}
 	slices.Sort(faults)
 
@@ -225,16 +244,16 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	default:
 		if leader.hasIn(seampb.Trouble_REFUSING, route) {
 			// It strands nobody, since it may serve other keys, and no other node would do better.
-			j.Unavailable++
+			j.Unavailable += j.ranges
 			j.find(seampb.Finding_UNAVAILABLE, d.Id, "the leader keeps callers waiting, and sends them away")
 		}
 		j.judgeServing(d, voters, leader, short, faults)
 		return
 	}
 	for _, m := range d.Members {
-		j.node(m.Store).Stranded++
+		j.node(m.Store).Stranded += j.ranges
 	}
-	j.Unavailable++
+	j.Unavailable += j.ranges
 	j.find(seampb.Finding_UNAVAILABLE, d.Id, strings.Join(faults, "; "))
 }
 
@@ -250,7 +269,7 @@ func count(members []*seampb.Member, votes func(*seampb.Member) bool) (n int) {
 func (j *judge) judgeServing(d *seampb.Descriptor, voters []uint64, leader *Node, short bool, faults []string) {
 	rangeID := d.Id
 	if leader.has(seampb.Trouble_FULL, rangeID) {
-		j.Full++
+		j.Full += j.ranges
 		j.find(seampb.Finding_FULL, rangeID, "most of the replicas are on full disks")
 	}
 	if leader.has(seampb.Trouble_IN_DOUBT, rangeID) {
@@ -260,7 +279,7 @@ func (j *judge) judgeServing(d *seampb.Descriptor, voters []uint64, leader *Node
 		j.find(seampb.Finding_UNDER_REPLICATED, rangeID, cmp.Or(strings.Join(faults, "; "), "more replicas have yet to be added"))
 	}
 	if shared := j.cluster.Shared(voters, d.Wanted()); shared != "" {
-		j.BadlySpread++
+		j.BadlySpread += j.ranges
 		j.find(seampb.Finding_BADLY_SPREAD, rangeID, "replicas share "+shared)
 	}
 }

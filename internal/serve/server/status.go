@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -29,7 +30,9 @@ func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
 	for i, m := range view.Members {
 		nodes[i] = describe(m)
 	}
-	status := health.Judge(nodes, s.cfg.Directory, view.Cluster, s.replicasAsked())
+	s.judgment.counting.Lock()
+	status := s.census().Judge(nodes, view.Cluster)
+	s.judgment.counting.Unlock()
 	if why := s.refusal(view); why != "" {
 		status.Unavailable = max(status.Unavailable, status.Ranges)
 		status.Findings = slices.Insert(status.Findings, 0, &seampb.Finding{Effect: seampb.Finding_UNAVAILABLE, Reason: why, Count: status.Ranges})
@@ -55,22 +58,28 @@ func untroubled(m membership.Member) bool {
 	return usage != nil && m.Status == placement.Live && !m.Unusable && !usage.Stalled && len(usage.Troubles) == 0
 }
 
-// A judgment looks at every range, and every node is asked for one. So each store beyond
-// freeStores makes it last a little longer, and a node's cost does not grow with the cluster.
-// So does each range beyond freeRanges.
+// A judgment looks at every store, and every node is asked for one. So each store beyond freeStores makes it last
+// a little longer, and a node's cost does not grow with the cluster. Nor does it with the ranges that ail, since
+// a judgment that was slow lasts restsFor times as long as it took.
 const (
 	freeStores, judgmentPerStore = 30, 50 * time.Millisecond
-	freeRanges, judgmentPerRange = 10_000, 100 * time.Microsecond
+	slowJudgment, restsFor       = 10 * time.Millisecond, 100
 )
 
-func restAfterJudging(status *seampb.StatusResponse) time.Duration {
-	return (time.Duration(status.Ranges) - freeRanges) * judgmentPerRange
+func restAfterJudging(began time.Time) time.Duration {
+	return min(restsFor*(time.Since(began)-slowJudgment), 30*time.Second)
 }
 
 type judgment struct {
 	mu     sync.Mutex
 	until  time.Time
 	latest *seampb.StatusResponse
+
+	// counting guards the census, and the policies that it goes by.
+	counting sync.Mutex
+	census   *health.Census
+	usual    int
+	policies system.Policies
 }
 
 // RecentStatus is Status for what asks again and again. It must not be changed.
@@ -83,18 +92,23 @@ func (s *Server) RecentStatus(ctx context.Context) (*seampb.StatusResponse, erro
 		if err != nil {
 			return nil, err
 		}
-		j.latest, j.until = status, now.Add(max(time.Duration(len(status.Nodes)-freeStores)*judgmentPerStore, restAfterJudging(status)))
+		j.latest, j.until = status, now.Add(max(time.Duration(len(status.Nodes)-freeStores)*judgmentPerStore, restAfterJudging(now)))
 	}
 	return j.latest, nil
 }
 
-func (s *Server) replicasAsked() health.Asked {
+// census starts afresh if the policies have changed. The caller holds judgment.counting.
+func (s *Server) census() *health.Census {
 	var st *seampb.SystemStatus
 	if s.cfg.System != nil {
 		st = s.cfg.System()
 	}
-	usual := int(settings.Default().Over(st.GetSettings()).Replicas)
-	return func(span keys.Span) int { return int(system.Policies(st.GetPolicies()).For(span, usual).Replicas) }
+	j, usual, policies := &s.judgment, int(settings.Default().Over(st.GetSettings()).Replicas), system.Policies(st.GetPolicies())
+	if j.census == nil || usual != j.usual || !slices.EqualFunc(policies, j.policies, func(a, b *seampb.Policy) bool { return proto.Equal(a, b) }) {
+		j.usual, j.policies = usual, policies
+		j.census = health.NewCensus(s.cfg.Directory, func(span keys.Span) int { return int(policies.For(span, usual).Replicas) })
+	}
+	return j.census
 }
 
 func describe(m membership.Member) *health.Node {
@@ -154,9 +168,8 @@ func (s *Server) serving(members *membership.Membership, self uint64, fellows []
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if began := time.Now(); began.After(r.until) {
-		judged := s.judge(view)
-		r.why = health.Useless(judged, self)
-		r.until = began.Add(max(min(100*time.Since(began), time.Second), restAfterJudging(judged))) // so it takes little of a processor
+		r.why = health.Useless(s.judge(view), self)
+		r.until = began.Add(max(min(100*time.Since(began), time.Second), restAfterJudging(began))) // so it takes little of a processor
 	}
 	if r.why != "" {
 		return status.Error(codes.Unavailable, r.why)
