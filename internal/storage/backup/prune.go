@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Prune deletes the files that only a restore of a time before keepFrom could need. The latest time always stays, as does any that is held.
@@ -17,15 +21,15 @@ func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error)
 	if err != nil {
 		return 0, fmt.Errorf("nothing was deleted, since %w", err)
 	}
-	remove := func(file string) (bool, error) {
+	remove := func(file string) error {
 		if err := b.Delete(ctx, file); !errors.Is(err, fs.ErrNotExist) {
-			return true, err
+			return err
 		}
-		return false, nil
+		return nil
 	}
 	// The newest goes first and the data last, so that whatever is left at any moment is whole.
 	for _, n := range slices.Backward(plan.unneeded) {
-		if _, err := remove(n.File()); err != nil {
+		if err := remove(n.File()); err != nil {
 			return deleted, err
 		}
 		deleted++
@@ -52,12 +56,23 @@ func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error)
 		_, unneeded := slices.BinarySearchFunc(plan.unneeded, n, Name.compare)
 		return !ok || rest == "" || named || !unneeded && n.compare(plan.oldest) >= 0
 	})
-	err = inGroups(files, remove, func(bool) error {
-		deleted++
-		return nil
-	})
-	return deleted, err
+	var removed atomic.Int64
+	g, going := errgroup.WithContext(ctx)
+	g.SetLimit(deletesAtOnce)
+	for i := 0; i < len(files) && going.Err() == nil; i++ {
+		g.Go(func() (err error) {
+			if err = remove(files[i]); err == nil {
+				removed.Add(1)
+			}
+			return err
+		})
+	}
+	err = cmp.Or(g.Wait(), ctx.Err())
+	return deleted + int(removed.Load()), err
 }
+
+// deletesAtOnce keeps up with a large cluster, which writes a hundred files in each round.
+const deletesAtOnce = 64
 
 // A prunePlan has the full backup on which the oldest kept time rests, and the manifests that no kept time needs, in order.
 type prunePlan struct {

@@ -29,24 +29,34 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 		return nil, err
 	}
 	var first, last *Manifest
-	for i, n := range t {
-		progress(i, len(t))
+	done := 0
+	progress(done, len(t))
+	err = inGroups(t, func(n Name) (*Manifest, error) {
 		m, err := check(ctx, b, n, ReadNamed)
 		if errors.Is(err, fs.ErrNotExist) {
 			if listed, err := b.List(ctx, n.File()); err == nil && !slices.Contains(listed, n.File()) {
-				continue // it was pruned, or else it shows below
+				return nil, nil // it was pruned, or else it shows below
 			}
 		}
-		if err != nil {
-			return nil, err
+		return m, err
+	}, func(m *Manifest) error {
+		if done++; done < len(t) {
+			progress(done, len(t))
+		}
+		if m == nil {
+			return nil
 		} else if first == nil {
 			first = m
 		} else if err := sameCluster(first, m); err != nil {
-			return nil, err
+			return err
 		} else if rivals(last, m) {
-			return nil, &Rivals{A: last.Name(), B: n}
+			return &Rivals{A: last.Name(), B: m.Name()}
 		}
-		checked, last = append(checked, n), m
+		checked, last = append(checked, m.Name()), m
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	if first == nil {
 		return nil, errors.New("its backups were deleted while they were checked")
