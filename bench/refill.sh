@@ -20,6 +20,7 @@ start() {
 }
 get() { curl -s "http://127.0.0.1:$((port + 2 * $1 + 1))/$2"; }
 metric() { get "$1" metrics | awk -v name="$2" '$1 == name { printf "%.0f", $2 }'; }
+sent() { for ((i = 0; i < last; i++)); do get $i metrics; done | awk '$1 == "seam_peer_sent_bytes_total{lane=\"bulk\"}" { n += $2 } END { printf "%.0f", n }'; }
 ledger() { exec taskset -c "$driver" "$seam" bench ledger --seed 1 --reuse --accounts "$accounts" --rate "$rate" "$@"; }
 short() { "$seam" status --json | jq -e '.under_replicated > 0' >/dev/null; }
 # The median and the worst of the write p99s of some seconds.
@@ -32,14 +33,15 @@ until [ "$(get $last readyz)" = ok ]; do sleep 0.3; done
 ledger --duration 1h --each-second >"$dir/seconds" 2>&1 &
 pids+=($!)
 until [ "$(grep -c '^[0-9]\{10\}' "$dir/seconds")" -ge 8 ]; do sleep 0.5; done
-bytes=$(metric $last seam_engine_disk_bytes) calm=$EPOCHSECONDS
+calm=$EPOCHSECONDS
 kill -KILL "${pids[last]}" && { wait "${pids[last]}" 2>/dev/null || rm -rf "${dir:?}/$last"; }
+bytes=$(sent)
 [ "$nodes" -gt 3 ] || start $last
 until short; do sleep 0.1; done
 began=$EPOCHREALTIME
 [ -z "${PROFILE:-}" ] || for i in 0 $last; do get "$i" "debug/pprof/profile?seconds=2" >"$PROFILE.$i" & done
 while short; do sleep 0.2; done
-took=$(awk "BEGIN { print $EPOCHREALTIME - $began }")
+took=$(awk "BEGIN { printf \"%.1f\", $EPOCHREALTIME - $began }") bytes=$(($(sent) - bytes))
 sleep 2
 echo "$((bytes / 1000000)) MB in $took s: $(awk "BEGIN { printf \"%.0f\", $bytes / 1e6 / $took }") MB/s;" \
 	"write p99 calm $(p99 $((calm - 7)) $((calm - 2))), refilling $(p99 $((${began%.*} + 1)) $((EPOCHSECONDS - 2))) ms;" \

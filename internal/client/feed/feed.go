@@ -31,6 +31,8 @@ type Change struct {
 	Item, Previous *seampb.Item
 	// Place is as in seampb.Changes.
 	Place uint32
+	// modified is the item's, at hand for sorting.
+	modified int64
 }
 
 func (c Change) size() int64 {
@@ -41,7 +43,9 @@ func (c Change) size() int64 {
 	return int64(size)
 }
 
-func (c Change) clone() Change { return Change{c.Item.CloneVT(), c.Previous.CloneVT(), c.Place} }
+func (c Change) clone() Change {
+	return Change{c.Item.CloneVT(), c.Previous.CloneVT(), c.Place, c.modified}
+}
 
 // Cursor is how far a feed has got.
 type Cursor struct {
@@ -130,7 +134,7 @@ func (r *Round) Take(read *seampb.Read, page *seampb.Changes) *seampb.Read {
 		if item.Modified > r.throughFor(item.Key) {
 			continue
 		}
-		change := Change{Item: item}
+		change := Change{Item: item, modified: item.Modified}
 		if i < len(page.Previous) && !page.Previous[i].Deleted() {
 			change.Previous = page.Previous[i]
 		}
@@ -186,8 +190,8 @@ func (r *Round) shorten() {
 func (r *Round) sort() { slices.SortFunc(r.changes, compare) }
 
 func compare(a, b Change) int {
-	if a.Item.Modified != b.Item.Modified {
-		return cmp.Compare(a.Item.Modified, b.Item.Modified)
+	if a.modified != b.modified {
+		return cmp.Compare(a.modified, b.modified)
 	}
 	return bytes.Compare(a.Item.Key, b.Item.Key)
 }
