@@ -614,6 +614,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Gathering could fill the disk, and then kept the room](gathering-filled-the-disk.md) | |
 | [Large values after many small ones were never freed](cleared-values-were-never-freed.md) | |
 | [`seam check` reported a sound snapshot's value files](check-disowned-staged-values.md) | |
+| [The manifest of a race vouched for its rival](race-vouched-for-its-rival.md) | |
 | [A leap of the clock expired keys that had just been written](expiry-by-a-leap.md) | |
 | [An empty bound let every key expire](expiry-of-an-empty-bound.md) | |
 | [An import of an archive brought back a key's oldest value](archive-imported-oldest-first.md) | |

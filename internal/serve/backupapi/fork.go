@@ -87,7 +87,7 @@ func (r *round) inQuestion(ctx context.Context) ([]backup.Name, error) {
 func (r *round) isOther(n backup.Name) bool { return n != r.name }
 
 // requireAlone records a fork, and fails, unless the cluster has written the manifests that follow the job's latest.
-// If the place has none of the job's, that goes for its newest, whose author has looked further back.
+// If the place has none of the job's, that goes for its newest, whose author has looked further back, and for a rival of that.
 func (r *round) requireAlone(ctx context.Context) error {
 	if own, err := r.endsWithOwn(ctx); own || err != nil {
 		return err
@@ -116,6 +116,11 @@ func (r *round) requireAlone(ctx context.Context) error {
 			stranger, verdict = slices.IndexFunc(names, func(n backup.Name) bool { return n.Timestamp > through }), cmp.Or(verdict, needsAdoption(n))
 			break
 		} else if by != nobody && (r.latest == 0 || n.Timestamp < r.latest) {
+			if raced, err := q.lastRaced(ctx, names[:i+1]); err != nil {
+				return err
+			} else if raced {
+				stranger, verdict = i-1, status.Error(codes.AlreadyExists, writtenByACopy(names[i-1]))
+			}
 			break
 		}
 	}
@@ -132,15 +137,18 @@ func (r *round) endsWithOwn(ctx context.Context) (bool, error) {
 		names, err := backup.ListLater(ctx, r.bucket, r.name.Timestamp-int64(back))
 		if r.moved(); err != nil {
 			return false, err
-		} else if names = slices.DeleteFunc(names, func(n backup.Name) bool { return n == r.name }); len(names) == 0 {
+		} else if names = slices.DeleteFunc(names, func(n backup.Name) bool { return n == r.name }); len(names) < 2 {
 			continue
 		}
 		q, err := r.inquire(ctx)
 		if err != nil {
 			return false, err
 		}
-		by, err := q.originOf(ctx, names[len(names)-1])
-		return by == thisCluster && err == nil, err
+		if by, err := q.originOf(ctx, names[len(names)-1]); by != thisCluster || err != nil {
+			return false, err
+		}
+		raced, err := q.lastRaced(ctx, names)
+		return !raced && err == nil, err
 	}
 	return false, nil
 }
@@ -157,9 +165,9 @@ type inquiry struct {
 	cluster *system.Copy
 	authors *backup.Authors
 	earlier []*seampb.BackupJob
-	// adopted is the time that the operator's mark names, and proof is findProof.
-	adopted int64
-	proof   func() (int64, error)
+	// adopted is the time that the operator's mark names. proof and confirmed are findProof.
+	adopted          int64
+	proof, confirmed func() (int64, error)
 }
 
 func (r *round) inquire(ctx context.Context) (*inquiry, error) {
@@ -174,7 +182,8 @@ func (r *round) inquire(ctx context.Context) (*inquiry, error) {
 	if q.adopted, err = backup.Adopted(ctx, r.bucket); err != nil {
 		return nil, err
 	}
-	q.proof = sync.OnceValues(func() (int64, error) { return q.findProof(ctx) })
+	q.proof = sync.OnceValues(func() (int64, error) { return q.findProof(ctx, true) })
+	q.confirmed = sync.OnceValues(func() (int64, error) { return q.findProof(ctx, false) })
 	if q.earlier, err = earlierJobs(c); err == nil {
 		q.authors, err = authorsIn(c)
 	}
@@ -196,6 +205,26 @@ const (
 	unreadable
 )
 
+// lastRaced reports whether a copy wrote the manifest before the last, which is the cluster's own.
+// That one's round then failed if it saw the other, but a new job does not know how it ended.
+func (q *inquiry) lastRaced(ctx context.Context, names []backup.Name) (bool, error) {
+	if len(names) < 2 || q.latest != 0 {
+		return false, nil
+	}
+	rival, last := names[len(names)-2], names[len(names)-1]
+	if rival.Timestamp == last.Since || rival.Timestamp <= q.adopted {
+		return false, nil
+	}
+	if by, err := q.originOf(ctx, rival); by != unreadable || err != nil {
+		return by == aCopy, err
+	}
+	m, err := backup.ReadHead(ctx, q.bucket, last) // which has its author as it then was
+	if err != nil && !backup.Lost(err) {
+		return false, err
+	}
+	return q.authors.Skipped(q.to, rival.Timestamp) || m.GetAuthors() != nil && m.Authors.Skipped(q.to, rival.Timestamp), nil
+}
+
 func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
 	if n == q.name {
 		return nobody, nil
@@ -204,7 +233,7 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		return nobody, nil
 	case backup.Lost(err): // only its name is left to go by
-		if through, err := q.proof(); err != nil || n.Timestamp > through && !q.authors.Ran(n.Timestamp) {
+		if through, err := q.confirmed(); err != nil || n.Timestamp > through && !q.authors.Ran(n.Timestamp) {
 			return unreadable, err
 		}
 		return thisCluster, nil

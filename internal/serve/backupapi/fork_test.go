@@ -215,3 +215,48 @@ func TestCopyOfAnIdleOwnerIsSeen(t *testing.T) {
 	writeFull(t, r.bucket, 15, 1)
 	r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 10)
 }
+
+// Two copies went on from 10 at once, and both failed. The operator deleted the fork, and neither manifest. This copy's is the later.
+func TestManifestOfARaceDoesNotVouchForItsRival(t *testing.T) {
+	for _, setting := range fakes3.Env {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
+	for _, c := range []struct {
+		latest   int64  // 0 if the job has been stopped since
+		author   uint32 // of this copy's manifest; the round's own is 1
+		archived []int64
+	}{
+		{10, 5, nil}, {10, 5, []int64{15}}, {10, 5, []int64{10, 15, 17}}, {10, 1, []int64{15}}, {10, 1, []int64{10, 15, 17}},
+		{0, 5, nil}, {0, 5, []int64{15}}, {0, 5, []int64{10, 15, 17}}, {0, 1, nil}, {0, 1, []int64{15}},
+	} {
+		for _, raced := range []bool{true, false} {
+			server := fakes3.Start(false)
+			defer server.Close()
+			authors := new(backup.Authors)
+			if authors.Note(3, "/p", 10); !raced {
+				authors.Note(4, "/p", 15)
+			}
+			authors.Note(c.author, "/p", 17)
+			own := &backup.Manifest{Cluster: "c", Timestamp: 17, Spans: []*backup.Span{{Timestamp: 17}}, Author: c.author, Authors: authors.CloneVT()}
+			r := firstRound(authors)
+			var err error
+			if r.bucket, err = place.Open(server.Place("p")); err != nil {
+				t.Fatal(err)
+			} else if err := backup.WriteManifest(t.Context(), r.bucket, own); err != nil {
+				t.Fatal(err)
+			}
+			writeFull(t, r.bucket, 10, 3)
+			writeFull(t, r.bucket, 15, 4)
+			for _, at := range c.archived {
+				server.Archive("p/"+backup.Name{Timestamp: at}.File(), "GLACIER")
+			}
+			r.latest = c.latest
+			if t.Log(c, raced); raced {
+				r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, 10)
+			} else {
+				r.requireEnd(t, r.requireAlone(t.Context()), codes.OK, 0)
+			}
+		}
+	}
+}

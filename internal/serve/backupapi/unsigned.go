@@ -19,7 +19,8 @@ import (
 
 // findProof returns the time of the place's last manifest that the cluster's records name, or that the operator has adopted.
 // It lists the place after the records were read, and so finds all that they name.
-func (q *inquiry) findProof(ctx context.Context) (int64, error) {
+// The job's own rounds since its latest count only if unconfirmed is set, since one that lost a race leaves its manifest too.
+func (q *inquiry) findProof(ctx context.Context, unconfirmed bool) (int64, error) {
 	names, err := backup.ListManifests(ctx, q.bucket)
 	if i := slices.Index(names, q.name); i >= 0 { // the round's own must not vouch for one that has raced with it
 		if own, err := backup.ReadHead(ctx, q.bucket, q.name); err != nil && !backup.Lost(err) {
@@ -33,7 +34,7 @@ func (q *inquiry) findProof(ctx context.Context) (int64, error) {
 		named[j.Latest], named[j.Full.GetTimestamp()], named[j.Changes.GetTimestamp()] = true, true, true
 	}
 	for _, n := range names {
-		if named[n.Timestamp] || q.authors.Began(n.Timestamp) {
+		if named[n.Timestamp] || q.authors.Began(n.Timestamp) && (unconfirmed || !q.authors.BeganAt(q.to, n.Timestamp)) {
 			through = max(through, n.Timestamp)
 		}
 	}

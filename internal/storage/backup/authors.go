@@ -39,9 +39,21 @@ func (all *Authors) Began(at int64) bool {
 	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at })
 }
 
+// BeganAt is Began for the authors of one place.
+func (all *Authors) BeganAt(place string, at int64) bool {
+	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at && w.writesTo(place) })
+}
+
 // Ran is Began for the round before too, which is the author's last manifest if the latest round was given up.
 func (all *Authors) Ran(at int64) bool {
 	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at || w.Through-w.Gap == at })
+}
+
+// Skipped reports whether the cluster was signing a place's backups before some time, and yet had no round that ended then.
+func (all *Authors) Skipped(place string, at int64) bool {
+	return at > all.Forgotten && !all.Ran(at) &&
+		slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.writesTo(place) && w.Through-w.Gap < at }) &&
+		!slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Gap > 0 && w.mayEndAt(at) })
 }
 
 // Note records an author's round. The oldest makes room for it, unless some place has many.
