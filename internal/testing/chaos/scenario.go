@@ -55,6 +55,8 @@ var Scenarios = []Scenario{
 	{"rolling", System, oneSize(rollingScript()), "a rolling restart by SIGTERM fails no request"},
 	{"upgrade", System, oneSize(upgradeScript()), "nodes of the previous release get this one in turn, under a storm's load, and one goes back (needs Go and git)"},
 	{"upgrade-calm", System, oneSize(calmUpgradeScript()), "such an upgrade by SIGTERM fails no request (needs Go and git)"},
+	{"upgrade-difference", Manual, oneSize(keptDifferenceScript(true)), "a replica that knows of a difference, and is the wrong one, follows a leader of the previous release (needs Go and git)"},
+	{"upgrade-no-difference", Manual, oneSize(keptDifferenceScript(false)), "the same, where the replicas turn out to agree"},
 	{"reboot-in-turn", Quick, rebootInTurnScript, "machines are rebooted in turn, each once the last is ready, and no range stops"},
 	{"second-failure", System, oneSize(secondFailureScript()), "a machine reboots cleanly before or after another dies, or loses power during the refill, and no range stops"},
 	{"deposed", Quick, recorded(outage.deposed), "a client reads nothing stale from a deposed leader, whatever has become of its witnesses"},
