@@ -102,8 +102,13 @@ func TestMergeIsDecidedOnceAndOnlyByAMajority(t *testing.T) {
 	}
 }
 
-// The horizon is at 20, and a cursor at 10 has one half's keys.
 func TestMergeKeepsToTheGCLimit(t *testing.T) {
+	mergeKeepsToTheGCLimit(t, nil)
+	mergeKeepsToTheGCLimit(t, &seampb.Restoration{Phase: seampb.Restoration_OPEN})
+}
+
+// The horizon is at 20, and a cursor at 10 has one half's keys. The copy is stale.
+func mergeKeepsToTheGCLimit(t *testing.T, restored *seampb.Restoration) {
 	for _, c := range []struct {
 		left, right int64
 		cursor      string
@@ -112,7 +117,7 @@ func TestMergeKeepsToTheGCLimit(t *testing.T) {
 		attempt := &wire.Attempt{Left: 1, Index: 1, Right: 2}
 		f := &fake{now: time.Second, rightFrozen: true, data: eval.State{GCThreshold: c.left}, rightThreshold: c.right, state: rangestate.State{RangeState: &wire.RangeState{
 			Range: &seampb.Descriptor{Id: 1, End: []byte("g"), Members: []*seampb.Member{{Store: 1}, {Store: 2}, {Store: 3}}},
-			Merge: &wire.OpenMerge{Attempt: attempt},
+			Merge: &wire.OpenMerge{Attempt: attempt}, Restoration: restored,
 		}}}
 		env := &storeenv.Env{Store: 1, Directory: directory.New(), Peers: peers.NewTable(1, 1, 1, new(withRequestIDs)), Cluster: func() *placement.Cluster { return placement.NewCluster(nil) }}
 		env.SetSettings(new(settings.Default()))

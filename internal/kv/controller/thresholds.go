@@ -58,7 +58,8 @@ func (ctl *Controller) mergeLosesHistory(right *seampb.Descriptor) bool {
 	}
 	limit := ctl.env.GCLimit(span)
 	// A restore sets thresholds to the present, which the horizon reaches only history.keep later. Every cursor begins after them.
-	if ctl.state().Phase() != seampb.Restoration_NONE && higher > ctl.env.Peers.Ago(ctl.env.Settings().HistoryKeep) {
+	// A stale copy may lack both a cursor and a shorter history.keep, and would take what has been collected since for that.
+	if ctl.state().Phase() != seampb.Restoration_NONE && higher > ctl.env.Peers.Ago(ctl.env.Settings().HistoryKeep) && !ctl.env.SystemStale() {
 		limit = ctl.env.System.Copy.Load().SpanLimit(span)
 	}
 	return own != theirs && higher > limit
