@@ -87,6 +87,8 @@ type Config struct {
 	Epoch time.Time
 	// AlwaysLate is for simulations, whose workers are never busy enough for followers to apply late.
 	AlwaysLate bool
+	// OnSlowWrite, unless it is nil, hears of single writes that took request.slow-after. It must not block, or keep the write.
+	OnSlowWrite storeenv.OnSlowWrite
 	// OnEarlyDrop is for simulations. It hears of each voter that a leader sets out to drop early (R45).
 	OnEarlyDrop func(from *seampb.Descriptor, store uint64)
 	// watchReads is for a real clock. Pebble's goroutines, which read too, keep no simulated time.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
@@ -31,7 +32,8 @@ type Env struct {
 	Disks quorum.Disks
 	// OnRecord, unless nil, is called before a replica that holds a record of the store's incarnation says anything more.
 	OnRecord func()
-	// OnEarlyDrop is that of the store's Config.
+	// OnSlowWrite and OnEarlyDrop are those of the store's Config.
+	OnSlowWrite OnSlowWrite
 	OnEarlyDrop func(from *seampb.Descriptor, store uint64)
 	Versions    Versions
 	// Marks is nil in a store with no sync counter.
@@ -112,3 +114,6 @@ func (e *Env) Gone(store uint64) bool {
 	facts, known := e.Cluster().Store(store)
 	return known && facts.Status == placement.Gone
 }
+
+// OnSlowWrite is given the time that a write took to reach its range, to be proposed, and to apply. locked says that it waited for a lock.
+type OnSlowWrite func(w *seampb.Write, locked bool, client, queue, commit time.Duration)

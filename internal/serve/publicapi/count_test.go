@@ -56,15 +56,43 @@ func TestEachTransactionIsCountedOnceAndSlowOnesAreLogged(t *testing.T) {
 	if got := c.counts(); got["applied"] != 7 || got["declined"] != 4 || got["invalid"] != 6 || got["write"] >= got["step"] {
 		t.Errorf("the nodes have counted %v", got)
 	}
-	isLine := func(e *seampb.Event) bool {
+	c.awaitEvent(func(e *seampb.Event) bool {
 		return e.Message == "slow transaction" && strings.HasPrefix(e.Detail, "request_id=") && strings.Contains(e.Detail, " waited_for=") && strings.Contains(e.Detail, " commit=")
-	}
+	})
+}
+
+// The write's first attempts find no majority, so it is slow on whichever node takes it in the end.
+func TestSlowWriteIsLogged(t *testing.T) {
+	c := start(t, testcluster.Config{})
+	c.WaitHealthy()
+	native, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true, Timeout: time.Minute})
+	must(t, err)
+	defer native.Close()
+	must(t, native.Connect(t.Context()))
+	c.Kill(1)
+	c.Kill(2)
+	done := make(chan error, 1)
+	go func() {
+		_, err := native.Add(t.Context(), []byte("alice"), 1, client.RequestID("salary-7"))
+		done <- err
+	}()
+	time.Sleep(2 * settings.Default().SlowAfter)
+	c.Restart(1)
+	c.Restart(2)
+	must(t, <-done)
+	c.awaitEvent(func(e *seampb.Event) bool {
+		return e.Message == "slow write" && strings.HasPrefix(e.Detail, "request_id=salary-7 ") && strings.Contains(e.Detail, " at_key=alice ")
+	})
+}
+
+func (c *caller) awaitEvent(isLine func(*seampb.Event) bool) {
+	t := c.t
 	for i, began := 0, time.Now(); ; i++ {
 		history, err := c.Admin(i%3).History(t.Context(), new(seampb.HistoryRequest))
 		if must(t, err); slices.ContainsFunc(history.Events, isLine) {
 			break
 		} else if time.Since(began) > time.Minute {
-			t.Fatal("no slow transaction was logged")
+			t.Fatal("it was not logged")
 		}
 		time.Sleep(100 * time.Millisecond)
 	}

@@ -266,6 +266,7 @@ func (q *Queue) putOff(c Call) {
 // Answer responds to the calls that were applied. The batch must have been committed.
 func (q *Queue) Answer() {
 	for _, p := range q.answers {
+		q.noteSlow(p)
 		p.answer()
 	}
 	clear(q.answers)
