@@ -6,10 +6,10 @@ A model that wrote none of these read their code, and used the commands on clust
 
 | what | how | state |
 | --- | --- | --- |
-| [A leap of the clock expired new keys](../bugs/expiry-by-a-leap.md) | reading, and then the clocks' model | Fixed for a node that saw the leap. The rest is in the README. |
+| [A leap of the clock expired new keys](../bugs/expiry-by-a-leap.md) | reading, and then the clocks' model | fixed |
 | [An empty bound let every key expire](../bugs/expiry-of-an-empty-bound.md) | reading | fixed |
 | [An import of an archive gave a key's oldest value](../bugs/archive-imported-oldest-first.md) | the manual's recipe | fixed |
-| The manual let a reader create its cursor at each start. One that has expired then begins anew, and a reader that resumes from it skips changes with no error. | reading | The advice is corrected. The answer still does not say whether the cursor is new. |
+| The manual let a reader create its cursor at each start. One that has expired then begins anew, and a reader that resumes from it skips changes with no error. | reading | The advice is corrected, and the answer now says whether the cursor is new. |
 | `restore --prefix --deleted-from` does not read partial manifests. It says that the backup ends earlier. | a run | a known issue |
 | `restore --prefix` does not print the time that it took, which for a lost range is that of the loss. | a run | left |
 
@@ -30,4 +30,13 @@ Idle rounds, takeovers between a partial and a whole manifest of one name, and f
 One order of events may hide a fork. Two copies write at once, the operator deletes the `fork-` file but not the drill's manifest, and the real cluster writes no more.
 Once the real one's manifest is archived, the drill's later one vouches for it, and the drill can back up there. The manual says to delete the drill's manifest.
 
-Expiry has still not run in the simulator, or on real nodes with a wrong clock.
+## Tried later, by another reader
+
+| what | outcome |
+| --- | --- |
+| That order of events | It was real, and a job that had been stopped needed no archiving for it. [It is fixed](../bugs/race-vouched-for-its-rival.md). |
+| The second fix to expiry, `Outlived` | [It could still act early](../bugs/expiry-by-a-leap.md), and is replaced. Expiry now runs in the simulator, and on real nodes with a wrong clock. |
+| Merges after a restore, `mergeLosesHistory` | A restored range stays in the phase `OPEN` for good, so the exception for a restore's thresholds never ends. A leader whose copy lacked both a new cursor and a shorter `history.keep` would have merged that cursor's history away. The exception now needs a fresh copy. No release had it. |
+| [A follower that holds a difference](review-of-0.4-answers.md), under a leader of 0.3, on real nodes | If it was the wrong replica, the leader's second check outvoted it, and it answered rightly 0.2 s later. If the replicas agreed, it stayed silent, and the leader checked about once a second, 167 times by the last look. That lasts until the upgrade, and is a known issue. Neither gave a wrong value. The scenarios are `upgrade-difference` and `upgrade-no-difference`. |
+
+A first version of those scenarios passed without testing anything. It told the leader of the difference after cutting it off, so the request never got past the audit trail.
