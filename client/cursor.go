@@ -29,6 +29,8 @@ var (
 //		TTL time.Duration
 //		// By is the name in its creator's certificate. Only that and an admin's may change it.
 //		By string
+//		// New is set until it is first advanced. Its reader must then begin with a copy at its timestamp, whoever created it and when.
+//		New bool
 //
 //		created int64
 //	}
@@ -37,8 +39,8 @@ type Cursor = impl.Cursor
 // CreateCursor makes a cursor at the present: after every write to the span that has been acknowledged, and before any that is sent
 // after the call. A scan At its timestamp gives the copy from which a feed can begin. A ttl of 0 is 48 hours, and the most is a week.
 //
-// If the certificate has that cursor already, it stays where it is, and takes any new ttl. One that has ended begins anew,
-// so a reader may call this at each start only if it resumes from a position of its own.
+// If the certificate has that cursor already, it stays where it is, and takes any new ttl. One that has ended begins anew.
+// So a reader may call this at each start, and take a copy if the cursor is [Cursor.New].
 func (c *Client) CreateCursor(ctx context.Context, name string, start, end []byte, ttl time.Duration) (Cursor, error) {
 	return (*impl.Client)(c).CreateCursor(ctx, name, start, end, ttl)
 }

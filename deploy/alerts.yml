@@ -242,6 +242,13 @@ groups:
           summary: A cursor is behind by {{ $value | humanizePercentage }} of its ttl, and its span's history is piling up.
           action: Run "seam cursor list". Start its reader before the cursor expires, or drop it if that is gone for good.
 
+      - alert: SeamCursorKeepsTooMuch
+        expr: max by (job) (seam_cursor_bytes_used_ratio) > 0.25
+        labels: {severity: warning}
+        annotations:
+          summary: A cursor keeps {{ $value | humanizePercentage }} of the history that it may on some node.
+          action: Run "seam cursor list". Start its reader, or add disk space, before the cursor is ended to save the disk.
+
       - alert: SeamFeedBehind
         expr: max by (job) (seam_feed_lag_seconds) > 30
         labels: {severity: warning}

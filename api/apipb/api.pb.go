@@ -994,7 +994,9 @@ type Cursor struct {
 	// When it ends, unless it is advanced.
 	Expires int64 `protobuf:"varint,8,opt,name=expires,proto3" json:"expires,omitempty"`
 	// The name in its creator's certificate. Only that and an admin's may change it.
-	By            string `protobuf:"bytes,9,opt,name=by,proto3" json:"by,omitempty"`
+	By string `protobuf:"bytes,9,opt,name=by,proto3" json:"by,omitempty"`
+	// It has never been advanced, so its reader must begin with a copy at its timestamp. One that ended and was created again is new.
+	New           bool `protobuf:"varint,10,opt,name=new,proto3" json:"new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1092,13 @@ func (x *Cursor) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *Cursor) GetNew() bool {
+	if x != nil {
+		return x.New
+	}
+	return false
 }
 
 type CreateCursorRequest struct {
@@ -3691,7 +3700,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemR\x04item\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12-\n" +
 	"\bprevious\x18\x03 \x01(\v2\x11.seam.api.v1.ItemR\bprevious\x12\x1a\n" +
-	"\barchived\x18\x04 \x01(\bR\barchived\"\xaa\x02\n" +
+	"\barchived\x18\x04 \x01(\bR\barchived\"\xbc\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\x05start\x18\x02 \x01(\tH\x00R\x05start\x88\x01\x01\x12$\n" +
@@ -3702,7 +3711,9 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x12\x1a\n" +
 	"\bposition\x18\a \x01(\tR\bposition\x12\x18\n" +
 	"\aexpires\x18\b \x01(\x03R\aexpires\x12\x0e\n" +
-	"\x02by\x18\t \x01(\tR\x02byB\b\n" +
+	"\x02by\x18\t \x01(\tR\x02by\x12\x10\n" +
+	"\x03new\x18\n" +
+	" \x01(\bR\x03newB\b\n" +
 	"\x06_startB\x0e\n" +
 	"\f_start_bytesB\x06\n" +
 	"\x04_endB\f\n" +

@@ -63,6 +63,7 @@ func TestCursorKeepsOnlyItsPrefixForItsReader(t *testing.T) {
 		t.Errorf("the feed has %.300q ... %q", got, got[max(len(got)-300, 0):])
 	}
 	reader.prints(made.Timestamp+"\n", "cursor", "create", "w", "--prefix", "j/")
+	reader.mentions(`"new":true`, "cursor", "create", "w", "--prefix", "j/", "--json")
 	eventually(t, "the brief cursor expires", func() bool { return len(decode[[]listedCursor](rival, "name", "cursor", "list")) == 1 })
 	stranger.prints("[]\n", "cursor", "list", "--json")
 	admin.mentions(`The furthest behind is "w"`, "status")
@@ -80,9 +81,34 @@ func TestCursorKeepsOnlyItsPrefixForItsReader(t *testing.T) {
 	stranger.fails(2, "allows only", "watch", "--cursor", "w")
 
 	reader.prints(fmt.Sprintln(last), "cursor", "advance", "w", fmt.Sprint(last))
+	reader.mentions(`"new":false`, "cursor", "create", "w", "--prefix", "j/", "--json")
 	eventually(t, "the history behind the cursor is collected", collected("j/"))
 	admin.ok("cursor", "drop", "w")
 	reader.fails(3, "no such cursor", "cursor", "drop", "w")
+}
+
+// Three readers are behind on two prefixes. Only the one that is furthest behind on the busy prefix keeps too much.
+func TestCursorEndsOnceItKeepsTooManyBytes(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1, Settings: []string{"history.keep=1s", "cursor.max-bytes=2MiB"}})
+	s.ok("cursor", "create", "quiet", "--prefix", "q/")
+	gone := decode[listedCursor](s, "timestamp", "cursor", "create", "gone", "--prefix", "j/")
+	eventually(t, "the ranges are cut at the cursors", func() bool { return strings.Contains(s.layout(), " j/-j0 ") })
+	s.stdin = fmt.Sprintf(`{"key":"j/1","value":"%s"}`, strings.Repeat("x", 1<<20))
+	for range 4 {
+		s.ok("import", "--overwrite", "-")
+	}
+	s.ok("put", "j/1", "small")
+	later := decode[listedCursor](s, "timestamp", "cursor", "create", "later", "--prefix", "j/")
+	s.ok("put", "j/1", "last")
+	names := func() string { return fmt.Sprint(decode[[]struct{ Name string }](s, "name", "cursor", "list")) }
+	eventually(t, "the cursor ends", func() bool { return !strings.Contains(names(), "gone") })
+	s.fails(3, "kept too much", "watch", "--cursor", "gone")
+	eventually(t, "its history goes", func() bool { return s.watchUntil("checkpoint", "--prefix", "j/", "--from", gone.Timestamp) == "" })
+	if s.prints("small\n", "get", "j/1", "--at", later.Timestamp); names() != "[{quiet} {later}]" {
+		t.Errorf("the cursors are %s", names())
+	}
+	s.mentions(`"new":true`, "cursor", "create", "gone", "--prefix", "j/", "--json")
 }
 
 func TestFeedAndCursorsOverHTTP(t *testing.T) {

@@ -21,10 +21,11 @@ type cursorJSON struct {
 	Position  string    `json:"position,omitempty"`
 	Expires   time.Time `json:"expires"`
 	By        string    `json:"by,omitempty"`
+	New       bool      `json:"new"`
 }
 
 func describeCursor(c client.Cursor) cursorJSON {
-	return cursorJSON{c.Name, keys.Escape(c.Start), keys.Escape(c.End), stamp(c.Timestamp), c.Position, time.Unix(0, c.Timestamp).Add(c.TTL), c.By}
+	return cursorJSON{c.Name, keys.Escape(c.Start), keys.Escape(c.End), stamp(c.Timestamp), c.Position, time.Unix(0, c.Timestamp).Add(c.TTL), c.By, c.New}
 }
 
 func cursorError(err error) error {
@@ -89,10 +90,11 @@ there, and reads of the prefix at any time since are served. Advance the cursor 
 the changes. It ends if it falls --ttl behind. Any certificate that may read the prefix will do.
 
 If you have that cursor already, it stays where it is, and takes any new --ttl. One that
-has ended begins anew, and its reader then needs a new copy.`,
+has ended begins anew. With --json, "new" is true until a cursor is first advanced, and its
+reader then needs a copy.`,
 		Example: "  seam export --prefix jrnl/ --at $(seam cursor create warehouse --prefix jrnl/) > copy.jsonl\n  seam watch --cursor warehouse --json",
 	}
-	ttl := cmd.Flags().Duration("ttl", 0, "how far behind the cursor may fall, up to 168h (default 48h)")
+	ttl := cmd.Flags().Duration("ttl", 0, "how far behind the cursor may fall, up to 168h; a new one has 48h")
 	cmd.Flags().String("prefix", "", "keep the history of the keys that begin with this `TEXT`")
 	// --all is off by default, since it keeps the whole cluster's history (journal/decisions/cursors.md). Give it for a mirror of everything.
 	all := cmd.Flags().Bool("all", false, "keep the history of every key, in place of --prefix")

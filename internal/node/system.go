@@ -120,7 +120,7 @@ func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
 	s.gauge("history_bytes", "About how much of what the replicas store is old versions, which pins keep from being collected.", float64(stats.HistoryBytes))
 	s.flag("system_stale", "Whether the node cannot read the cluster's settings and pins, and so collects no newer history.", st.GetStale())
 	s.gauge("feed_lag_seconds", "How far behind the slowest open feed is, of those that this node serves or has lately been told of.", time.Duration(n.slowestFeed().GetLag()).Seconds())
-	s.cursors(n.timeForAges(), st.GetCursors())
+	s.cursors(n.timeForAges(), st.GetCursors(), n.cursors.BytesUsed())
 	s.backups(n, st.GetBackups())
 	s.counter("audit_entries_dropped_total", "Entries of the audit trail that came faster than they could be written.", n.system.Dropped())
 }

@@ -26,7 +26,20 @@ A reader can thus cause splits, and could have made thousands of ranges by creat
 A cursor ends when its timestamp is its ttl old, and not when it has been idle for that long. A reader that advances slowly would otherwise keep history without bound.
 The most is a week. So history that no copy vouches for now goes after a week and an hour, where it was 25 hours: a node that has just started knows of no cursor.
 
-A limit in bytes was not built. Nothing counts history by span, and a cursor that ends early costs its reader a new copy. An admin can drop any, and the alert fires at a quarter of the ttl.
+At first there was no limit in bytes, since a cursor that ends early costs its reader a new copy. But any reader's certificate could then fill every disk, with a cursor on the busy accounts.
+Ranges are cut at a cursor's bounds and count their old versions, so each node can weigh a cursor by itself.
+
+| limit | verdict |
+| --- | --- |
+| Bytes in the whole cluster, given with the cursor | No. It needs a sum over all nodes, and the reader would choose it. |
+| A fixed share of the disk | No. An archival turns live data into history and takes no more room. It would end the very reader that is working through it. |
+| **Twice what the node's disk has free, or `cursor.max-bytes`** | Chosen. It ends a cursor only if that triples the free space. |
+
+A range's history counts against the cursor that is furthest behind there. Collection lags, so the next one would at once be blamed for what the last had kept. So a cursor must be over the limit for two minutes, or `history.keep` down to 20 s, and keep no less at the end.
+
+## Whether it is new
+
+"This call created it" was the first idea. But calls are repeated and hedged, and a reader can crash between the call and its copy. Each would then be told that an empty cursor is old. So `new` means that it has never been advanced, which any call can tell.
 
 ## The calls
 

@@ -182,7 +182,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P143 | A reader that is too far behind gets an error, and never a gap. Slow readers cannot exhaust a node. | *`TestASlowFeedShowsInStatusAndThenFailsWithoutAGap`*, *`TestFeedsThatNobodyReadsAreRefusedBeforeTheyFillTheNode`*, *`TestStalledFeedsLeaveMemoryToSpare`* |
 | P144 | `seam status` and the metrics show an open feed that has fallen behind. | *`TestASlowFeedShowsInStatusAndThenFailsWithoutAGap`*, *`TestTheSlowestFeedShowsUntilItsReportsStop`* |
 | P189 | A position resumes on any node of its cluster, through the Go client, gRPC or the command. Another cluster refuses it, even one that was restored from the first. | *`TestAFeedResumesOnlyInTheClusterOfItsPosition`*, *`TestWatchResumesOnAnyNodeOfItsClusterAndOnNoOther`* |
-| P221 | A cursor keeps its span's history, and no other, until it is advanced, dropped or expired. Only its creator and an admin can change it. | `archive`; *`TestStormsWithCursors`*, *`TestMergeKeepsToTheGCLimit`*, *`TestCursorKeepsOnlyItsPrefixForItsReader`* |
+| P221 | A cursor keeps its span's history, and no other, until it is advanced or dropped, or passes its limit of time or bytes. It is `new` until its first advance. Only its creator and an admin can change it. | `archive`; *`TestStormsWithCursors`*, *`TestMergeKeepsToTheGCLimit`*, *`TestCursorKeepsOnlyItsPrefixForItsReader`*, *`TestCursorEndsOnceItKeepsTooManyBytes`* |
 | P275 | A feed, a backup, a pin or a wide scan logs nothing in idle ranges, and misses no later write to one, through elections, merges, restarts and an old disk. | `feed`, `feed-copy`, `backup`; *`TestFeedSkipsIdleRangesAndMissesNoWriteToThem`*, *`TestFloorsInStorms`*, *`TestRangeLogsTheFloorBeforeItTrustsAnOldDisk`* |
 | P300 | A feed over HTTP has the promises of the others, and takes their positions. One that cannot go on breaks its connection. | *`TestFeedAndCursorsOverHTTP`*; under faults: nothing yet |
 

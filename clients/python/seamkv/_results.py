@@ -107,6 +107,8 @@ class Cursor:
     expires: int
     # The name in its creator's certificate.
     by: str
+    # It has never been advanced, so its reader must begin with a copy at its timestamp.
+    new: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -139,4 +141,4 @@ def result_of(result: wire.Result) -> Result:
 
 
 def cursor_of(cursor: wire.Cursor) -> Cursor:
-    return Cursor(cursor.name, cursor.timestamp, cursor.position, cursor.expires, cursor.by)
+    return Cursor(cursor.name, cursor.timestamp, cursor.position, cursor.expires, cursor.by, cursor.new)

@@ -151,12 +151,13 @@ class CreateCursorRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[Span, _Mapping]] = ..., ttl_seconds: _Optional[int] = ...) -> None: ...
 
 class Cursor(_message.Message):
-    __slots__ = ["by", "end", "end_bytes", "expires", "name", "position", "start", "start_bytes", "timestamp"]
+    __slots__ = ["by", "end", "end_bytes", "expires", "name", "new", "position", "start", "start_bytes", "timestamp"]
     BY_FIELD_NUMBER: _ClassVar[int]
     END_BYTES_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    NEW_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     START_BYTES_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
@@ -166,11 +167,12 @@ class Cursor(_message.Message):
     end_bytes: bytes
     expires: int
     name: str
+    new: bool
     position: str
     start: str
     start_bytes: bytes
     timestamp: int
-    def __init__(self, name: _Optional[str] = ..., start: _Optional[str] = ..., start_bytes: _Optional[bytes] = ..., end: _Optional[str] = ..., end_bytes: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., position: _Optional[str] = ..., expires: _Optional[int] = ..., by: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., start: _Optional[str] = ..., start_bytes: _Optional[bytes] = ..., end: _Optional[str] = ..., end_bytes: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., position: _Optional[str] = ..., expires: _Optional[int] = ..., by: _Optional[str] = ..., new: bool = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
     __slots__ = ["conditions", "key", "key_bytes", "request_date", "request_id", "return_previous"]

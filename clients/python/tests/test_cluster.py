@@ -281,6 +281,7 @@ class Cluster(unittest.TestCase):
         batch = next(batch for batch in seam.watch(cursor=key) if batch.changes)
         self.assertEqual((batch.changes[0].item.key, batch.changes[0].archived), (key, False))
         self.assertGreater(seam.advance_cursor(key, batch.position).expires, made.expires)
+        self.assertEqual((made.new, seam.create_cursor(key, prefix=key).new), (True, False))
         self.assertIn(key, [cursor.name for cursor in seam.list_cursors()])
         seam.drop_cursor(key)
         with self.fails(InvalidError, "NOT_FOUND"):

@@ -47,11 +47,13 @@ export interface Cursor {
   expires: bigint;
   /** The name in its creator's certificate. */
   by: string;
+  /** It has never been advanced, so its reader must begin with a copy at its timestamp. */
+  new: boolean;
 }
 
 /** @internal */
-export function cursorOf({ name, timestamp, position, expires, by }: wire.Cursor): Cursor {
-  return { name, timestamp, position, expires, by };
+export function cursorOf({ name, timestamp, position, expires, by, new: isNew }: wire.Cursor): Cursor {
+  return { name, timestamp, position, expires, by, new: isNew };
 }
 
 /** @internal */

@@ -190,6 +190,7 @@ test("a cursor says where a feed begins", async () => {
       break;
     }
   }
+  assert.deepEqual([made.new, (await seam.createCursor(name, { prefix: k("") })).new], [true, false]);
   assert.ok((await seam.listCursors()).some((cursor) => cursor.name === name));
   await seam.dropCursor(name);
   await assert.rejects(seam.watch({ cursor: name }).next(), { reason: "NOT_FOUND" });

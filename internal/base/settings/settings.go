@@ -18,6 +18,7 @@ type Settings struct {
 	LogMaxBytes     int64         // log.max-bytes, for all of a store's logs
 	LogCopyRate     int64         // log.copy-rate, bytes a second
 	HistoryKeep     time.Duration // history.keep
+	CursorMaxBytes  int64         // cursor.max-bytes; 0 goes by the free space
 	RequestKeep     time.Duration // request.keep, for caller-supplied request IDs
 	RequestMaxBytes int64         // request.max-bytes
 	SlowAfter       time.Duration // request.slow-after

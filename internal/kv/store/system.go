@@ -114,6 +114,24 @@ func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 	return err
 }
 
+// KeptByCursors returns about how many bytes of the store's history each cursor keeps. A range's go to the one that is furthest behind,
+// unless history.keep, a pin or a backup would keep them anyway.
+func (s *Store) KeptByCursors() map[*seampb.Cursor]int64 {
+	c, kept := s.System(), map[*seampb.Cursor]int64{}
+	behind := c.CursorsBehind(s.env.Peers.Expired(controller.HistoryKept(s.Settings())))
+	if len(behind) == 0 {
+		return nil
+	}
+	for r := range replica.Prefetched(s.index.unordered()) {
+		if v := r.View(); v.State.HasData() {
+			if cursor := behind.Oldest(v.Span); cursor != nil && cursor.Timestamp < c.Lacking.Limit(v.Span) {
+				kept[cursor] += v.Sizes().History
+			}
+		}
+	}
+	return kept
+}
+
 // System returns the store's copy of the system keyspace.
 func (s *Store) System() *system.Copy { return s.env.System.Copy.Load() }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -36,14 +37,27 @@ func (cs Cursors) Named(name string) *seampb.Cursor {
 	return nil
 }
 
-// Limit returns the earliest timestamp of those that have a key of a span.
-func (cs Cursors) Limit(span keys.Span) int64 {
+// Oldest returns the first that has a key of a span, or nil.
+func (cs Cursors) Oldest(span keys.Span) *seampb.Cursor {
 	for _, c := range cs {
 		if !c.Span().Intersect(span).Empty() {
-			return c.Timestamp
+			return c
 		}
 	}
+	return nil
+}
+
+// Limit returns the timestamp of that one.
+func (cs Cursors) Limit(span keys.Span) int64 {
+	if c := cs.Oldest(span); c != nil {
+		return c.Timestamp
+	}
 	return math.MaxInt64
+}
+
+// CursorsBehind returns those that are earlier than a time, and than every pin.
+func (c *Copy) CursorsBehind(at int64) Cursors {
+	return c.Cursors[:sort.Search(len(c.Cursors), func(i int) bool { return c.Cursors[i].Timestamp >= min(at, c.oldestPin()) })]
 }
 
 // Cuts returns the keys inside a span at which a range must begin. Some may be repeated.

@@ -6,10 +6,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -49,6 +51,10 @@ type Config struct {
 	Store     func() (systemapi.Store, error)
 	ClusterID func() string
 	Version   func() version.Version
+	// Kept returns how many bytes of history each cursor keeps on this node, and Free how many its disk has left.
+	Kept   func() map[*seampb.Cursor]int64
+	Free   func() int64
+	Logger *slog.Logger
 }
 
 // Service takes calls whose contexts have a certs.Grant. It is safe for concurrent use.
@@ -57,6 +63,8 @@ type Service struct {
 	cfg Config
 	// paces has a *pace for the name of each certificate.
 	paces sync.Map
+	// used has the bits of BytesUsed.
+	used atomic.Uint64
 }
 
 type pace struct{ changes, creates *rate.Limiter }
@@ -104,7 +112,7 @@ type call struct {
 	grant *certs.Grant
 }
 
-var errNoCursor = status.Error(codes.NotFound, "it may have been dropped, or have expired")
+var errNoCursor = status.Error(codes.NotFound, "it may have been dropped, have expired, or have kept too much history")
 
 func (c call) mayRead(cursor *seampb.Cursor) error {
 	if cursor == nil {

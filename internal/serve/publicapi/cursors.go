@@ -63,7 +63,7 @@ func cursorOr(c client.Cursor, err error) (*apipb.Cursor, error) {
 }
 
 func cursorOf(c client.Cursor) *apipb.Cursor {
-	out := &apipb.Cursor{Name: c.Name, Timestamp: c.Timestamp, Position: c.Position, Expires: c.Timestamp + int64(c.TTL), By: c.By}
+	out := &apipb.Cursor{Name: c.Name, Timestamp: c.Timestamp, Position: c.Position, Expires: c.Timestamp + int64(c.TTL), By: c.By, New: c.New}
 	out.Start, out.StartBytes = textOrBytes(c.Start)
 	out.End, out.EndBytes = textOrBytes(c.End)
 	return out
