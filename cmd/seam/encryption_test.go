@@ -72,7 +72,10 @@ func TestEncryptedBackupRestoresOnlyWithAnIdentity(t *testing.T) {
 	s.fails(2, "private key", "backup", "--to", dir, "--encrypt-to", alicesKey)
 	s.fails(2, "post-quantum", "backup", "--to", dir, "--encrypt-to", alice, "--encrypt-to", quantum)
 	s.backup(clear)
+	s.warns("not encrypted", "backup", "verify", clear, "--identity", alicesKey)
 	s.fails(1, "not encrypted", "backup", "--to", clear, "--encrypt-to", alice)
+	must(t, os.WriteFile(filepath.Join(clear, "encrypted"), nil, 0o600))
+	s.fails(1, "in clear text", "backup", "verify", clear)
 
 	s.backup(dir, "--encrypt-to", alice, "--encrypt-to", bob)
 	s.ok("put", secretWord+"/later", secretWord)

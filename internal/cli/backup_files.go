@@ -108,7 +108,13 @@ func newBackupVerify() *cobra.Command {
 		if steps.bar.clear(); err != nil {
 			return err
 		}
-		result := map[string]any{"ok": true, "manifests": len(timeline), "timestamp": stamp(timeline.Latest().Timestamp)}
+		encrypted, err := backup.Encrypted(ctx, bucket)
+		if err != nil {
+			return err
+		} else if !encrypted && bucket.Keys() != nil {
+			fmt.Fprintln(s.err, "warning: the place is not encrypted, so the identity was not used")
+		}
+		result := map[string]any{"ok": true, "encrypted": encrypted, "manifests": len(timeline), "timestamp": stamp(timeline.Latest().Timestamp)}
 		return s.print(result, "Checked %s, with all their data. Nothing is damaged or missing.", plural(len(timeline), "manifest"))
 	})
 	addIdentity(cmd)

@@ -2051,3 +2051,12 @@ Their author changed these with the rule (R72). No second reader has judged them
 | `TestNothingExpiresWhenASlowClockIsOutvoted` | Its last part tested `Outlived`, which is gone. `TestStormsWithExpiry`, the model of ages and the scenario `expiry` hold the marks to the true time. Its mutant `expiry-after-a-start` went with it. |
 | `TestKeysExpireAndNeverEarly` | Keys are now due about three seconds later, so its writers wait 1 to 6 s in place of 1 to 2, and still race the deletion. Its limits are the same. |
 | `TestNoKeyAgesByALeapOfTheClock`, `TestPausedSweeperDeletesNothingThatIsNoLongerDue` | They give the sweeper a saved mark in place of a stub of `Aged`. They assert the same. |
+
+## Encryption
+
+No limit, timing, workload or seed was changed. No second reader has judged these yet.
+
+| test | change |
+| --- | --- |
+| the scenarios `upgrade` and `upgrade-calm` | At each of their four looks at the new guards, an encrypted backup must also be refused, and write no file. |
+| `TestALaterFormatIsNamedAndIsNoDamage` | Format 2 is now that of encrypted files, so it tries format 3. |

@@ -115,7 +115,9 @@ const refusalsLoggedPerSecond, refusalsLoggedAtOnce = 1, 100
 func (s *Server) logAction(ctx context.Context, action string, req proto.Message, err error) {
 	message := "admin action"
 	if g := certs.GrantIn(ctx); g.Role != certs.Admin {
-		g.Refused("action", errors.New(action+" "+summary(req)))
+		if g.Host != nil {
+			g.Host.NoteRefusal("action", func() string { return action + " " + summary(req) })
+		}
 		if message = "refused an admin action"; !s.refusals.Allow() {
 			return
 		}

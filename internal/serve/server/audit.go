@@ -145,6 +145,7 @@ func (st *stream) permit(req *seampb.Request) (err error) {
 	case req.IsSystemOp() && st.mayBeNode():
 		return nil
 	case req.IsSystemOp():
+		st.grant.Refused("write", errNotNode)
 		return errNotNode
 	case !req.DeletesSpan():
 		req.Actor = nil

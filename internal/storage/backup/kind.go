@@ -41,8 +41,14 @@ func ClaimKind(ctx context.Context, b Bucket) error {
 	return WriteMark(ctx, b, EncryptedFile)
 }
 
-// samples is how many files of each sort are tried, since some may be damaged, archived or unfinished.
+// samples is how many files of each sort are tried, since some may be damaged, archived, denied or unfinished.
 const samples = 8
+
+// Encrypted reports whether a place is.
+func Encrypted(ctx context.Context, b Bucket) (bool, error) {
+	encrypted, _, err := kindOf(ctx, b)
+	return encrypted, err
+}
 
 func kindOf(ctx context.Context, b Bucket) (encrypted, known bool, _ error) {
 	if _, err := b.Size(ctx, EncryptedFile); err == nil || errors.Is(err, ErrWithheld) {
@@ -58,7 +64,7 @@ func kindOf(ctx context.Context, b Bucket) (encrypted, known bool, _ error) {
 		for _, file := range files {
 			if strings.HasSuffix(file, partialSuffix) {
 				continue
-			} else if encrypted, err := isEncrypted(ctx, b, file); !Lost(err) {
+			} else if encrypted, err := isEncrypted(ctx, b, file); err == nil || errors.Is(err, ErrAway) || ctx.Err() != nil {
 				return encrypted, true, err
 			}
 			known = true // and only the mark could say that it is encrypted

@@ -28,6 +28,10 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 	if err != nil {
 		return nil, err
 	}
+	encrypted, err := Encrypted(ctx, b)
+	if err != nil {
+		return nil, err
+	}
 	var first, last *Manifest
 	done := 0
 	progress(done, len(t))
@@ -45,6 +49,8 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 		}
 		if m == nil {
 			return nil
+		} else if encrypted && slices.ContainsFunc(m.Spans, func(s *Span) bool { return s.File != "" && !s.encrypted() }) {
+			return fmt.Errorf("the place is encrypted, but %s has data in clear text, which was copied there or is an earlier release's", m.Name().File())
 		} else if first == nil {
 			first = m
 		} else if err := sameCluster(first, m); err != nil {

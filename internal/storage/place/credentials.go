@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	sourceVariable = "SEAM_S3_CREDENTIALS"
 	// roleWithin ends one request for a role's credentials.
 	roleWithin = 5 * time.Second
+	// roleRetry follows a renewal that has failed, while the old credentials last.
+	roleRetry = 30 * time.Second
 )
 
 // kept outlasts the buckets, which are opened for each piece of work. The library renews credentials
@@ -55,13 +58,43 @@ func newCredentials(ofRole bool) *credentials.Credentials {
 		return credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
 	}
 	// The library has one endpoint for every kind of role, where AWS has a variable for each.
-	role := &credentials.IAM{Client: &http.Client{Timeout: roleWithin}}
+	// Only STS may be reached by a proxy. One would answer for its own machine's role, and see a container's token.
+	role := &lastingRole{IAM: credentials.IAM{Client: &http.Client{Timeout: roleWithin, Transport: new(http.Transport)}, Region: os.Getenv("AWS_DEFAULT_REGION")}}
 	if os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "" {
-		role.Endpoint = os.Getenv("AWS_ENDPOINT_URL_STS")
+		role.Endpoint, role.Client.Transport = os.Getenv("AWS_ENDPOINT_URL_STS"), http.DefaultTransport
 	} else if os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI")+os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") == "" {
-		role.Endpoint = os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT")
+		role.Endpoint = strings.TrimRight(os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT"), "/") // to which the library appends a path
 	}
 	return credentials.New(role)
+}
+
+// A lastingRole keeps credentials until they expire. The library renews them with a fifth of their life left, and drops them if that fails.
+// Every request waits for one lock meanwhile, which also guards these fields.
+type lastingRole struct {
+	credentials.IAM
+	last    credentials.Value
+	failure error
+	retryAt time.Time
+}
+
+func (r *lastingRole) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
+	if began := time.Now(); !began.Before(r.retryAt) {
+		fresh, err := r.IAM.RetrieveWithCredContext(cc)
+		if r.failure = err; err == nil {
+			r.last = fresh
+			return fresh, nil
+		}
+		// Those who have waited for a service that hangs must not each wait again.
+		if r.retryAt = time.Now(); time.Until(r.last.Expiration) > roleRetry {
+			r.retryAt = r.retryAt.Add(roleRetry)
+		} else if took := time.Since(began); took >= roleWithin/2 {
+			r.retryAt = r.retryAt.Add(took)
+		}
+	}
+	if time.Now().Before(r.last.Expiration) {
+		return r.last, nil
+	}
+	return credentials.Value{}, r.failure
 }
 
 func noCredentials() error {

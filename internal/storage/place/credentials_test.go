@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/testing/fakes3"
 )
@@ -30,6 +32,8 @@ func (s *roleService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		expiry = "2001-01-01T00:00:00Z"
 	}
 	switch {
+	case strings.HasPrefix(r.URL.Path, "//"):
+		w.WriteHeader(http.StatusNotFound)
 	case s.fails.Load():
 		w.WriteHeader(http.StatusServiceUnavailable)
 	case strings.HasSuffix(r.URL.Path, "/token"), strings.HasSuffix(r.URL.Path, "/security-credentials/"):
@@ -55,7 +59,7 @@ func withoutCredentials(t *testing.T) *roleService {
 	t.Cleanup(web.Close)
 	s.url = web.URL
 	t.Setenv("HOME", t.TempDir())
-	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", s.url)
+	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", s.url+"/") // as AWS's guides write it
 	t.Setenv("AWS_ENDPOINT_URL_STS", s.url)
 	return s
 }
@@ -129,6 +133,32 @@ func TestRoleIsUsedOnlyWhenAskedAndKeptUntilItExpires(t *testing.T) {
 		})
 	}
 }
+
+func TestRoleOutlastsAFailedRenewal(t *testing.T) {
+	service := withoutCredentials(t)
+	role := &lastingRole{IAM: credentials.IAM{Endpoint: service.url}}
+	creds := credentials.New(role)
+	first, err := creds.GetWithContext(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	service.fails.Store(true)
+	role.CurrentTime = func() time.Time { return time.Now().Add(55 * time.Minute) }
+	before := service.asked.Load()
+	for range 3 {
+		if got, err := creds.GetWithContext(nil); err != nil || got != first {
+			t.Fatalf("five minutes before they expire: %v, %v", got, err)
+		}
+	}
+	if asked := service.asked.Load() - before; asked != 1 {
+		t.Errorf("the failing service was asked %d times", asked)
+	}
+	if role.last.Expiration = time.Now(); errOf(creds.GetWithContext(nil)) == nil {
+		t.Error("they were used after they had expired")
+	}
+}
+
+func errOf[T any](_ T, err error) error { return err }
 
 func TestCredentialsOfAProgramAreKeptAndThoseOfAFileCanBeReplaced(t *testing.T) {
 	withoutCredentials(t)

@@ -49,7 +49,7 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.awaitWhole(), sleep(r.ctx, 2*time.Second))
 		}
 	}
-	refused := func() error { return r.tryNewGuards(client.ErrRefused) }
+	refused := func() error { return errors.Join(r.tryNewGuards(client.ErrRefused), r.refusesToEncrypt()) }
 	return inOrder(
 		func() error { return sleep(r.ctx, 3*time.Second) },
 		refused, replace(nodes[0], later), refused, replace(nodes[0], earlier),
