@@ -100,6 +100,7 @@ func TestEncryptedBackupRestoresOnlyWithAnIdentity(t *testing.T) {
 	if status := s.ok("status", "--json"); strings.Contains(status, "AGE-SECRET") || !strings.Contains(status, quantum) {
 		t.Error(status)
 	}
+	s.mentions("encrypted to age1..."+quantum[len(quantum)-16:], "audit")
 	s.ok("restore", "--from", dir, "--identity", quantumKey, "--at", rotated.Timestamp, "--prefix", "copy/", "--as", "again/")
 	for _, n := range c.Nodes() {
 		n.Kill()

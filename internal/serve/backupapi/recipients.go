@@ -33,6 +33,17 @@ func (s *Service) encryptionFor(req *seampb.StartBackupRequest, j *seampb.Backup
 	return e, nil
 }
 
+// describe names recipients for the audit trail, by their ends.
+func describe(named *seampb.Encryption) (text string) {
+	for i, r := range named.GetRecipients() {
+		if i == 0 {
+			text = ", encrypted to"
+		}
+		text += " age1..." + r[max(len(r)-16, 0):]
+	}
+	return text
+}
+
 // encrypt gives a job the recipients that a command has named, if any. It reports whether one is new, and so needs a full backup.
 func encrypt(j *seampb.BackupJob, named *seampb.Encryption) (added bool, _ error) {
 	switch {

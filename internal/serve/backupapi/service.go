@@ -180,7 +180,7 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil || !sure || seampb.Provisional(covering) {
 		return nil, status.Error(codes.Unavailable, `a backup needs every range, and some do not answer: see "seam status"`)
 	}
-	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", req.To, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+	jobs, err := jobsIn(s.cfg.System.Commit(ctx, req.Nonce, "backup", req.To+describe(encryption), func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 		earlier, err := saveEarlier(c)
 		if err != nil {
 			return nil, err
