@@ -27,14 +27,16 @@ func TestArchiveGoesToS3AndComesBackAsAnExport(t *testing.T) {
 	s.fails(2, "required", "archive", "--to", to)
 	s.fails(2, "not supported", "archive", "--prefix", "j/", "--to", "gs://bucket")
 	s.fails(1, "nothing has been archived", "archive", "cat", "--from", to)
-	server.Fail(func(r *http.Request) fakes3.Fault {
-		if r.Method == http.MethodGet {
-			return fakes3.Denied
-		}
-		return fakes3.None
-	})
-	s.fails(1, "does not give back", "archive", "--prefix", "j/", "--to", to)
-	s.prints(export, "export", "--prefix", "j/")
+	for lists, why := range map[bool]string{false: "whether it is encrypted", true: "does not give back"} {
+		server.Fail(func(r *http.Request) fakes3.Fault {
+			if r.Method == http.MethodGet && !(lists && r.URL.Query().Has("prefix")) {
+				return fakes3.Denied
+			}
+			return fakes3.None
+		})
+		s.fails(1, why, "archive", "--prefix", "j/", "--to", to)
+		s.prints(export, "export", "--prefix", "j/")
+	}
 
 	lost := map[string]bool{}
 	server.Fail(func(r *http.Request) fakes3.Fault {

@@ -2059,4 +2059,5 @@ No limit, timing, workload or seed was changed. No second reader has judged thes
 | test | change |
 | --- | --- |
 | the scenarios `upgrade` and `upgrade-calm` | At each of their four looks at the new guards, an encrypted backup must also be refused, and write no file. |
+| `TestArchiveGoesToS3AndComesBackAsAnExport` | It denied every GET, and wanted the read-back to fail. An archival now lists the place first, to see whether it is encrypted, and so fails sooner. The test keeps that case, and adds one in which only reads of files are denied, with the old demands. |
 | `TestALaterFormatIsNamedAndIsNoDamage` | Format 2 is now that of encrypted files, so it tries format 3. |

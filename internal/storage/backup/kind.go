@@ -23,8 +23,10 @@ var (
 func CheckKind(ctx context.Context, b Bucket) error {
 	encrypted, known, err := kindOf(ctx, b)
 	switch {
-	case err != nil || !known || encrypted == b.Keys().Encrypts():
-		return err
+	case err != nil:
+		return fmt.Errorf("looking whether it is encrypted: %w", err)
+	case !known || encrypted == b.Keys().Encrypts():
+		return nil
 	case encrypted:
 		return ErrEncrypted
 	}
