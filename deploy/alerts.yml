@@ -272,6 +272,21 @@ groups:
           summary: A following backup is {{ $value | humanizeDuration }} behind, and a disaster would lose that much.
           action: Run "seam status". A backup needs every range, and its folder or bucket. If it is catching up, raise backup.rate.
 
+      - alert: SeamStandbyBehind
+        expr: max by (job) (seam_standby_behind_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The standby has not had all of its backup for {{ $value | humanizeDuration }}.
+          action: Run "seam status" for the reason, and see that "seam restore --follow" is running.
+
+      - alert: SeamStandbyOld
+        expr: max by (job) (seam_standby_lag_seconds) > 15 * 60
+        labels: {severity: critical}
+        annotations:
+          summary: The standby's data is {{ $value | humanizeDuration }} old.
+          action: Unless SeamStandbyBehind fires too, the backup has stopped growing. Run "seam status" on the cluster that it follows.
+
       - alert: SeamBackupOld
         expr: max by (job) (seam_backup_age_seconds) > 26 * 3600
         labels: {severity: warning}

@@ -104,3 +104,19 @@ tests:
             exp_annotations:
               summary: A following backup is 4m 0s behind, and a disaster would lose that much.
               action: Run "seam status". A backup needs every range, and its folder or bucket. If it is catching up, raise backup.rate.
+
+  - name: a standby whose command has ended is behind, and one beside an idle cluster is not
+    interval: 1m
+    input_series:
+      - {series: 'seam_standby_behind_seconds{job="seam"}', values: 2 2 2 2 60+60x5}
+      - {series: 'seam_standby_lag_seconds{job="seam"}', values: 400+60x9}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: SeamStandbyBehind}
+      - {eval_time: 3m, alertname: SeamStandbyOld}
+      - eval_time: 7m
+        alertname: SeamStandbyBehind
+        exp_alerts:
+          - exp_labels: {job: seam, severity: critical}
+            exp_annotations:
+              summary: The standby has not had all of its backup for 4m 0s.
+              action: Run "seam status" for the reason, and see that "seam restore --follow" is running.

@@ -77,6 +77,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [feed](decisions/feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
 | [lost-majority](decisions/lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
 | [salvage](decisions/salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |
+| [standby](decisions/standby.md) | How does a second cluster keep up with a backup, and open at a whole time even if the place is lost? |
 | [restore](decisions/restore.md) | How are files loaded into a cluster that must serve nothing half loaded, and how long does it take? |
 
 ## Speed

@@ -72,7 +72,7 @@ backups() {
 }
 
 feeds() {
-	for name in feed feed-copy etcd-watch archive backup-partial; do play "$name" scenario "$name"; done
+	for name in feed feed-copy etcd-watch archive backup-partial standby standby-place-lost; do play "$name" scenario "$name"; done
 }
 
 # No other lane meets add locks, which are off by default.

@@ -34,3 +34,22 @@ func (s *RestoreStatus) Phase() Restoration_Phase { return s.GetRestoration().Ge
 
 // Closed reports whether a range refuses applications in the phase.
 func (p Restoration_Phase) Closed() bool { return p != Restoration_NONE && p != Restoration_OPEN }
+
+// Loading reports whether a range takes loads.
+func (r *Restoration) Loading() bool { return r.GetPhase() == Restoration_LOADING || r.GetStandby() }
+
+// IsDeletion reports whether the version is one that a standby can take as such.
+func (i *Item) IsDeletion() bool {
+	return len(i.GetKey()) > 0 && len(i.Key) <= keys.MaxKeySize && len(i.Value) == 0 && i.Version == 0 && i.Modified > 0
+}
+
+// Follows reports whether there is a standby whose times may still change.
+func (s *Standby) Follows() bool { return s != nil && s.State == Standby_FOLLOWING }
+
+// At reports whether two records, which may be nil, are at the same point of the protocol.
+func (s *Standby) At(o *Standby) bool {
+	return s.GetState() == o.GetState() && s.GetThrough() == o.GetThrough() && s.GetAim() == o.GetAim()
+}
+
+// Closed reports whether there is a standby that some range may not have opened.
+func (s *Standby) Closed() bool { return s != nil && s.State != Standby_OPENED }

@@ -172,10 +172,16 @@ func (x *RequestRecord) GetCommitted() int64 {
 // Load stores versions and records with the timestamps that they have. The range takes
 // those whose keys it holds, and its response's resume is its end. A repeat changes nothing.
 type Load struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backup        uint64                 `protobuf:"fixed64,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	Versions      []*Item                `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
-	Records       []*RequestRecord       `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Backup   uint64                 `protobuf:"fixed64,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Versions []*Item                `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	Records  []*RequestRecord       `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// Unless it is 0, the load is of a standby's round up to this time (R78). A version whose count is 0 is then a deletion.
+	Through int64 `protobuf:"fixed64,4,opt,name=through,proto3" json:"through,omitempty"`
+	// The versions are all that have a value then, from the write's key up to end. The range deletes the others.
+	// If there are many it stops early, and the response's resume says where.
+	Sweep         bool   `protobuf:"varint,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	End           []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +237,27 @@ func (x *Load) GetRecords() []*RequestRecord {
 	return nil
 }
 
+func (x *Load) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Load) GetSweep() bool {
+	if x != nil {
+		return x.Sweep
+	}
+	return false
+}
+
+func (x *Load) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // Restoration is how far a restore has got with a range (R39).
 type Restoration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +265,11 @@ type Restoration struct {
 	// From LOADING on: the ID of the backup's manifest.
 	Backup uint64 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// From LOADING on: the range was cleared at this time. What it held before says nothing of what it holds now.
-	Cleared       int64 `protobuf:"fixed64,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Cleared int64 `protobuf:"fixed64,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// In LOADING and LOADED: it is a standby's, and takes the loads of rounds while it is LOADED. It needs cluster version 4.
+	Standby bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	// It takes none of a round that ends before this.
+	Floor         int64 `protobuf:"fixed64,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,14 +325,28 @@ func (x *Restoration) GetCleared() int64 {
 	return 0
 }
 
+func (x *Restoration) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
+}
+
+func (x *Restoration) GetFloor() int64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 // RestoreStep asks a range to enter a phase. The response describes the range, whether or not it could.
 type RestoreStep struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Phase  Restoration_Phase      `protobuf:"varint,1,opt,name=phase,proto3,enum=seam.v1.Restoration_Phase" json:"phase,omitempty"`
 	Backup uint64                 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
-	// LOADING: no timestamp in the backup is later.
+	// LOADING, and a standby's REVIEW: no timestamp in the backup is later.
 	Latest int64 `protobuf:"fixed64,3,opt,name=latest,proto3" json:"latest,omitempty"`
-	// LOADED: as the backup has them for the span. A range that reaches beyond the RangeOp's key or boundary stays as it is.
+	// LOADED, and a standby's REVIEW: as the backup has them for the span. A range that reaches beyond the RangeOp's key or boundary stays as it is.
 	RequestThreshold int64 `protobuf:"fixed64,4,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
 	CallThreshold    int64 `protobuf:"fixed64,5,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	DatedThreshold   int64 `protobuf:"fixed64,6,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`
@@ -309,7 +354,9 @@ type RestoreStep struct {
 	Doubtful         bool  `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	Intact           int64 `protobuf:"fixed64,320,opt,name=intact,proto3" json:"intact,omitempty"`
 	// REVIEW: a salvage's report, compressed, for the first range to keep.
-	Report        []byte `protobuf:"bytes,9,opt,name=report,proto3" json:"report,omitempty"`
+	Report []byte `protobuf:"bytes,9,opt,name=report,proto3" json:"report,omitempty"`
+	// Only for a standby. LOADING: the time that it begins with. LOADED: its floor. REVIEW: the time that it goes back to.
+	Through       int64 `protobuf:"fixed64,10,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +461,13 @@ func (x *RestoreStep) GetReport() []byte {
 	return nil
 }
 
+func (x *RestoreStep) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // RestoreStatus is a leader's account of what a restore needs to know.
 type RestoreStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -429,8 +483,10 @@ type RestoreStatus struct {
 	Now int64 `protobuf:"fixed64,7,opt,name=now,proto3" json:"now,omitempty"`
 	// It has forgotten the request IDs up to this time, and would ignore their records.
 	RequestThreshold int64 `protobuf:"fixed64,8,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It may collect the history before this time.
+	GcThreshold   int64 `protobuf:"fixed64,9,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -519,6 +575,13 @@ func (x *RestoreStatus) GetRequestThreshold() int64 {
 	return 0
 }
 
+func (x *RestoreStatus) GetGcThreshold() int64 {
+	if x != nil {
+		return x.GcThreshold
+	}
+	return 0
+}
+
 var File_api_seampb_restore_proto protoreflect.FileDescriptor
 
 const file_api_seampb_restore_proto_rawDesc = "" +
@@ -529,15 +592,20 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1c\n" +
-	"\tcommitted\x18\x05 \x01(\x10R\tcommitted\"{\n" +
+	"\tcommitted\x18\x05 \x01(\x10R\tcommitted\"\xbd\x01\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12)\n" +
 	"\bversions\x18\x02 \x03(\v2\r.seam.v1.ItemR\bversions\x120\n" +
-	"\arecords\x18\x03 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\"\xbf\x01\n" +
+	"\arecords\x18\x03 \x03(\v2\x16.seam.v1.RequestRecordR\arecords\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x10R\athrough\x12\x14\n" +
+	"\x05sweep\x18\x05 \x01(\bR\x05sweep\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\fR\x03end\"\xef\x01\n" +
 	"\vRestoration\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.seam.v1.Restoration.PhaseR\x05phase\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x06R\x06backup\x12\x18\n" +
-	"\acleared\x18\x03 \x01(\x10R\acleared\"L\n" +
+	"\acleared\x18\x03 \x01(\x10R\acleared\x12\x18\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\x12\x14\n" +
+	"\x05floor\x18\x05 \x01(\x10R\x05floor\"L\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
@@ -547,7 +615,7 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\x06LOADED\x10\x03\x12\n" +
 	"\n" +
 	"\x06REVIEW\x10\x04\x12\b\n" +
-	"\x04OPEN\x10\x05\"\xcf\x02\n" +
+	"\x04OPEN\x10\x05\"\xe9\x02\n" +
 	"\vRestoreStep\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.seam.v1.Restoration.PhaseR\x05phase\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x06R\x06backup\x12\x16\n" +
@@ -558,7 +626,9 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\x05doubt\x18\a \x01(\x10R\x05doubt\x12\x1a\n" +
 	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x17\n" +
 	"\x06intact\x18\xc0\x02 \x01(\x10R\x06intact\x12\x16\n" +
-	"\x06report\x18\t \x01(\fR\x06report\"\xfd\x01\n" +
+	"\x06report\x18\t \x01(\fR\x06report\x12\x18\n" +
+	"\athrough\x18\n" +
+	" \x01(\x10R\athrough\"\xa0\x02\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x126\n" +
@@ -567,7 +637,8 @@ const file_api_seampb_restore_proto_rawDesc = "" +
 	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x16\n" +
 	"\x06report\x18\x06 \x01(\fR\x06report\x12\x10\n" +
 	"\x03now\x18\a \x01(\x10R\x03now\x12+\n" +
-	"\x11request_threshold\x18\b \x01(\x10R\x10requestThresholdB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\x11request_threshold\x18\b \x01(\x10R\x10requestThreshold\x12!\n" +
+	"\fgc_threshold\x18\t \x01(\x10R\vgcThresholdB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_restore_proto_rawDescOnce sync.Once

@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Standby_State int32
+
+const (
+	Standby_FOLLOWING Standby_State = 0
+	// Its times change no more.
+	Standby_OPENING Standby_State = 1
+	Standby_OPENED  Standby_State = 2
+)
+
+// Enum value maps for Standby_State.
+var (
+	Standby_State_name = map[int32]string{
+		0: "FOLLOWING",
+		1: "OPENING",
+		2: "OPENED",
+	}
+	Standby_State_value = map[string]int32{
+		"FOLLOWING": 0,
+		"OPENING":   1,
+		"OPENED":    2,
+	}
+)
+
+func (x Standby_State) Enum() *Standby_State {
+	p := new(Standby_State)
+	*p = x
+	return p
+}
+
+func (x Standby_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Standby_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_seampb_system_records_proto_enumTypes[0].Descriptor()
+}
+
+func (Standby_State) Type() protoreflect.EnumType {
+	return &file_api_seampb_system_records_proto_enumTypes[0]
+}
+
+func (x Standby_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Standby_State.Descriptor instead.
+func (Standby_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14, 0}
+}
+
 type SystemRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1088,6 +1138,145 @@ func (x *BackupRound) GetBytes() int64 {
 	return 0
 }
 
+// Standby is the record "standby": how far a cluster has got with another's backup (R78).
+type Standby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State Standby_State          `protobuf:"varint,1,opt,name=state,proto3,enum=seam.v1.Standby_State" json:"state,omitempty"`
+	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// The ID of the cluster that it follows, and that of the outline which it began with.
+	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Backup  uint64 `protobuf:"fixed64,4,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Every range has every change up to through. None has one that is later than aim. Both only rise.
+	Through int64 `protobuf:"fixed64,5,opt,name=through,proto3" json:"through,omitempty"`
+	Aim     int64 `protobuf:"fixed64,6,opt,name=aim,proto3" json:"aim,omitempty"`
+	// How far back the other cluster remembered request IDs at through.
+	RequestThreshold int64 `protobuf:"fixed64,7,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
+	CallThreshold    int64 `protobuf:"fixed64,8,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
+	// It has all that the place had at this time of its own clock.
+	Checked int64 `protobuf:"fixed64,9,opt,name=checked,proto3" json:"checked,omitempty"`
+	// The latest time in the place, and how far the other cluster's time was ahead of the clocks.
+	Reached int64 `protobuf:"fixed64,10,opt,name=reached,proto3" json:"reached,omitempty"`
+	Lead    int64 `protobuf:"varint,11,opt,name=lead,proto3" json:"lead,omitempty"`
+	// Why the last round failed.
+	Error         string `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Standby) GetState() Standby_State {
+	if x != nil {
+		return x.State
+	}
+	return Standby_FOLLOWING
+}
+
+func (x *Standby) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Standby) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Standby) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
+}
+
+func (x *Standby) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Standby) GetAim() int64 {
+	if x != nil {
+		return x.Aim
+	}
+	return 0
+}
+
+func (x *Standby) GetRequestThreshold() int64 {
+	if x != nil {
+		return x.RequestThreshold
+	}
+	return 0
+}
+
+func (x *Standby) GetCallThreshold() int64 {
+	if x != nil {
+		return x.CallThreshold
+	}
+	return 0
+}
+
+func (x *Standby) GetChecked() int64 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
+}
+
+func (x *Standby) GetReached() int64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *Standby) GetLead() int64 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
+func (x *Standby) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // AuditEntry is a record under "audit/".
 type AuditEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1106,7 +1295,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1307,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1320,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -1187,7 +1376,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1388,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1401,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Actor) GetName() string {
@@ -1241,7 +1430,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1442,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1455,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -1296,17 +1485,19 @@ type SystemStatus struct {
 	Settings []string               `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
 	Pins     []*Pin                 `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
 	// The node cannot read the system keyspace just now, and so collects no newer history.
-	Stale         bool         `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
-	Backups       []*BackupJob `protobuf:"bytes,300,rep,name=backups,proto3" json:"backups,omitempty"`
-	Policies      []*Policy    `protobuf:"bytes,280,rep,name=policies,proto3" json:"policies,omitempty"`
-	Cursors       []*Cursor    `protobuf:"bytes,700,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Stale    bool         `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Backups  []*BackupJob `protobuf:"bytes,300,rep,name=backups,proto3" json:"backups,omitempty"`
+	Policies []*Policy    `protobuf:"bytes,280,rep,name=policies,proto3" json:"policies,omitempty"`
+	Cursors  []*Cursor    `protobuf:"bytes,700,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Until it has been opened.
+	Standby       *Standby `protobuf:"bytes,701,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1509,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1522,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -1376,6 +1567,13 @@ func (x *SystemStatus) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *SystemStatus) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type SystemUpdate_Put struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1391,7 +1589,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1601,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1656,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[19]
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1668,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[19]
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1710,7 @@ type Ages_Span struct {
 
 func (x *Ages_Span) Reset() {
 	*x = Ages_Span{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1722,7 @@ func (x *Ages_Span) String() string {
 func (*Ages_Span) ProtoMessage() {}
 
 func (x *Ages_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1769,7 @@ type Ages_Mark struct {
 
 func (x *Ages_Mark) Reset() {
 	*x = Ages_Mark{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	mi := &file_api_seampb_system_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1781,7 @@ func (x *Ages_Mark) String() string {
 func (*Ages_Mark) ProtoMessage() {}
 
 func (x *Ages_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	mi := &file_api_seampb_system_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1924,26 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\rR\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\x88\x01\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\x8c\x03\n" +
+	"\aStandby\x12,\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x16.seam.v1.Standby.StateR\x05state\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\x12\x16\n" +
+	"\x06backup\x18\x04 \x01(\x06R\x06backup\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\x10R\athrough\x12\x10\n" +
+	"\x03aim\x18\x06 \x01(\x10R\x03aim\x12+\n" +
+	"\x11request_threshold\x18\a \x01(\x10R\x10requestThreshold\x12%\n" +
+	"\x0ecall_threshold\x18\b \x01(\x10R\rcallThreshold\x12\x18\n" +
+	"\achecked\x18\t \x01(\x10R\achecked\x12\x18\n" +
+	"\areached\x18\n" +
+	" \x01(\x10R\areached\x12\x12\n" +
+	"\x04lead\x18\v \x01(\x03R\x04lead\x12\x14\n" +
+	"\x05error\x18\f \x01(\tR\x05error\"/\n" +
+	"\x05State\x12\r\n" +
+	"\tFOLLOWING\x10\x00\x12\v\n" +
+	"\aOPENING\x10\x01\x12\n" +
+	"\n" +
+	"\x06OPENED\x10\x02\"\x88\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x0e\n" +
@@ -1742,14 +1959,15 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"SpanDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xeb\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\x98\x02\n" +
 	"\fSystemStatus\x12\x1a\n" +
 	"\bsettings\x18\x01 \x03(\tR\bsettings\x12 \n" +
 	"\x04pins\x18\x02 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12-\n" +
 	"\abackups\x18\xac\x02 \x03(\v2\x12.seam.v1.BackupJobR\abackups\x12,\n" +
 	"\bpolicies\x18\x98\x02 \x03(\v2\x0f.seam.v1.PolicyR\bpolicies\x12*\n" +
-	"\acursors\x18\xbc\x05 \x03(\v2\x0f.seam.v1.CursorR\acursorsB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"\acursors\x18\xbc\x05 \x03(\v2\x0f.seam.v1.CursorR\acursors\x12+\n" +
+	"\astandby\x18\xbd\x05 \x01(\v2\x10.seam.v1.StandbyR\astandbyB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_system_records_proto_rawDescOnce sync.Once
@@ -1763,54 +1981,59 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 	return file_api_seampb_system_records_proto_rawDescData
 }
 
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_seampb_system_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_seampb_system_records_proto_goTypes = []any{
-	(*SystemRecord)(nil),      // 0: seam.v1.SystemRecord
-	(*SystemOp)(nil),          // 1: seam.v1.SystemOp
-	(*SystemUpdate)(nil),      // 2: seam.v1.SystemUpdate
-	(*ClusterSettings)(nil),   // 3: seam.v1.ClusterSettings
-	(*Policies)(nil),          // 4: seam.v1.Policies
-	(*Policy)(nil),            // 5: seam.v1.Policy
-	(*Ages)(nil),              // 6: seam.v1.Ages
-	(*Pins)(nil),              // 7: seam.v1.Pins
-	(*Cursor)(nil),            // 8: seam.v1.Cursor
-	(*Pin)(nil),               // 9: seam.v1.Pin
-	(*BackupJobs)(nil),        // 10: seam.v1.BackupJobs
-	(*BackupJob)(nil),         // 11: seam.v1.BackupJob
-	(*Encryption)(nil),        // 12: seam.v1.Encryption
-	(*BackupRound)(nil),       // 13: seam.v1.BackupRound
-	(*AuditEntry)(nil),        // 14: seam.v1.AuditEntry
-	(*Actor)(nil),             // 15: seam.v1.Actor
-	(*SpanDelete)(nil),        // 16: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 17: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 18: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 19: seam.v1.SystemUpdate.Trim
-	(*Ages_Span)(nil),         // 20: seam.v1.Ages.Span
-	(*Ages_Mark)(nil),         // 21: seam.v1.Ages.Mark
+	(Standby_State)(0),        // 0: seam.v1.Standby.State
+	(*SystemRecord)(nil),      // 1: seam.v1.SystemRecord
+	(*SystemOp)(nil),          // 2: seam.v1.SystemOp
+	(*SystemUpdate)(nil),      // 3: seam.v1.SystemUpdate
+	(*ClusterSettings)(nil),   // 4: seam.v1.ClusterSettings
+	(*Policies)(nil),          // 5: seam.v1.Policies
+	(*Policy)(nil),            // 6: seam.v1.Policy
+	(*Ages)(nil),              // 7: seam.v1.Ages
+	(*Pins)(nil),              // 8: seam.v1.Pins
+	(*Cursor)(nil),            // 9: seam.v1.Cursor
+	(*Pin)(nil),               // 10: seam.v1.Pin
+	(*BackupJobs)(nil),        // 11: seam.v1.BackupJobs
+	(*BackupJob)(nil),         // 12: seam.v1.BackupJob
+	(*Encryption)(nil),        // 13: seam.v1.Encryption
+	(*BackupRound)(nil),       // 14: seam.v1.BackupRound
+	(*Standby)(nil),           // 15: seam.v1.Standby
+	(*AuditEntry)(nil),        // 16: seam.v1.AuditEntry
+	(*Actor)(nil),             // 17: seam.v1.Actor
+	(*SpanDelete)(nil),        // 18: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 19: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 20: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 21: seam.v1.SystemUpdate.Trim
+	(*Ages_Span)(nil),         // 22: seam.v1.Ages.Span
+	(*Ages_Mark)(nil),         // 23: seam.v1.Ages.Mark
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
-	2,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	18, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	19, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
-	5,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
-	20, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
-	9,  // 5: seam.v1.Pins.pins:type_name -> seam.v1.Pin
-	8,  // 6: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
-	11, // 7: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
-	13, // 8: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
-	13, // 9: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
-	8,  // 10: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
-	12, // 11: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
-	9,  // 12: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	11, // 13: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
-	5,  // 14: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	8,  // 15: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
-	21, // 16: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
+	20, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	21, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	6,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
+	22, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
+	10, // 5: seam.v1.Pins.pins:type_name -> seam.v1.Pin
+	9,  // 6: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
+	12, // 7: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
+	14, // 8: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
+	14, // 9: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
+	9,  // 10: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
+	13, // 11: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
+	0,  // 12: seam.v1.Standby.state:type_name -> seam.v1.Standby.State
+	10, // 13: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	12, // 14: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	6,  // 15: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	9,  // 16: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
+	15, // 17: seam.v1.SystemStatus.standby:type_name -> seam.v1.Standby
+	23, // 18: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -1818,19 +2041,20 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   22,
+			NumEnums:      1,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_seampb_system_records_proto_goTypes,
 		DependencyIndexes: file_api_seampb_system_records_proto_depIdxs,
+		EnumInfos:         file_api_seampb_system_records_proto_enumTypes,
 		MessageInfos:      file_api_seampb_system_records_proto_msgTypes,
 	}.Build()
 	File_api_seampb_system_records_proto = out.File

@@ -146,7 +146,7 @@ later than a minute after the latest backup, in case this machine's clock is wro
 			return err
 		}
 		if held, _ := backup.EarliestHeld(ctx, bucket); held < keepFrom {
-			fmt.Fprintf(s.err, "warning: a restore from the full backup of %s has not finished, so its files stay for up to a day\n", clockTime(held))
+			fmt.Fprintf(s.err, "warning: a restore or a standby still needs the files from %s on, so they stay, for up to a day after it has stopped\n", clockTime(held))
 		}
 		left, err := backup.ReadTimeline(ctx, bucket)
 		if err != nil {

@@ -93,6 +93,7 @@ type systemJSON struct {
 	Pins     []pinJSON     `json:"pins,omitempty"`
 	Cursors  []cursorJSON  `json:"cursors,omitempty"`
 	Backups  []backupJSON  `json:"backups,omitempty"`
+	Standby  *standbyJSON  `json:"standby,omitempty"`
 	// LaggingFeeds has a sentence for each.
 	LaggingFeeds []string `json:"lagging_feeds,omitempty"`
 	// HistoryBytes is about how much of all the live nodes' replicas is old versions.
@@ -105,6 +106,7 @@ type systemJSON struct {
 func describeSystem(r *seampb.StatusResponse) systemJSON {
 	s := systemJSON{Settings: notableSettings(r), Policies: describePolicies(r.System.GetPolicies()), Pins: describePins(r.System.GetPins()...), SystemStale: r.System.GetStale()}
 	s.LaggingFeeds, s.now = admin.LaggingFeeds(r), cmp.Or(r.Now, time.Now().UnixNano())
+	s.Standby = describeStandby(r.System.GetStandby(), s.now)
 	for _, j := range r.System.GetBackups() {
 		s.Backups = append(s.Backups, describeBackup(j))
 	}
@@ -127,6 +129,7 @@ func (s systemJSON) writeSystem(w io.Writer) {
 	for _, b := range s.Backups {
 		b.writeStatus(w, s.now)
 	}
+	s.Standby.writeStatus(w)
 	for _, line := range s.LaggingFeeds {
 		fmt.Fprintln(w, line)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	versions "github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/restore"
@@ -39,9 +40,9 @@ type openJSON struct {
 }
 
 type restoreOptions struct {
-	at, deletedFrom     moment
-	oldIsGone, pastFork bool
-	identities          []string
+	at, deletedFrom                     moment
+	oldIsGone, pastFork, follow, asItIs bool
+	identities                          []string
 }
 
 func newRestore() *cobra.Command {
@@ -58,6 +59,9 @@ credentials for S3. The files are checked first, and the cluster is closed while
 After a salvage it serves only administrators until "seam open". If the command is
 interrupted, run it again.
 
+With --follow the cluster is a standby. It stays closed, and the command goes on applying
+what is added to the backup, until "seam open". Several such commands may run at once.
+
 With --prefix this command reads the files itself, and writes that prefix's keys to a live
 cluster where they have no value. It restores no request IDs, and is not atomic: balances
 that come back without their counterparts leave a ledger unbalanced. With --deleted-from it
@@ -65,6 +69,7 @@ writes the keys that were deleted from then up to --at, each with the value that
 See docs/backup.md.`,
 		Example: `  seam restore --from /mnt/shared/ledger
   seam restore --from s3://backups/ledger --at 2030-01-02T15:04:05Z
+  seam restore --from s3://backups/ledger --follow
   seam restore --from s3://backups/ledger --prefix jrnl/d2/ --at -10m`,
 	}
 	keyCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, _ [][]byte) error {
@@ -81,7 +86,11 @@ See docs/backup.md.`,
 				return invalid(fmt.Errorf("--%s needs --prefix", name))
 			}
 		}
-		if !f.Changed("prefix") {
+		if o.follow && (f.Changed("prefix") || f.Changed("at")) {
+			return invalid(errors.New("--follow restores all keys up to the latest time, so it takes neither --prefix nor --at"))
+		} else if o.follow {
+			return s.follow(ctx, c, from, o)
+		} else if !f.Changed("prefix") {
 			return s.restore(ctx, c, from, o)
 		} else if !f.Changed("as") {
 			as = prefix
@@ -99,6 +108,7 @@ See docs/backup.md.`,
 	f.StringVar(&from, "from", "", "the `DIR` with the files, or s3://BUCKET/PREFIX")
 	addIdentity(cmd)
 	f.Var(&o.at, "at", "the time to restore, if not the latest: a timestamp, a time ago such as -10m, or an RFC 3339 time")
+	f.BoolVar(&o.follow, "follow", false, `keep the cluster closed as a standby, and apply the backup as it grows, until "seam open"`)
 	f.StringVar(&prefix, "prefix", "", "restore only the absent keys that begin with `P`, into a live cluster")
 	f.StringVar(&as, "as", "", "put `Q` in the place of that prefix, to compare old and new")
 	f.Var(&o.deletedFrom, "deleted-from", "with --prefix: restore the keys that were deleted at this time or later")
@@ -245,6 +255,28 @@ func toLeaders(c *client.Client) restore.Send {
 	}
 }
 
+// load runs a restore of the files that some loaders have found.
+func (s *session) load(ctx context.Context, send restore.Send, loaders *admin.Loaders, o restoreOptions) (restore.Config, *backup.Count, error) {
+	m, steps := loaders.Manifest, s.steps()
+	cfg := restore.Config{
+		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
+		Now: time.Now().UnixNano(), Reached: loaders.Reached, Lead: loaders.Lead, Nodes: loaders, Standby: o.follow,
+	}
+	s.warnUnheld(loaders.Hold(ctx))
+	count, err := restore.Run(ctx, cfg)
+	steps.bar.clear()
+	if err == nil && !o.follow || err != nil && ctx.Err() == nil && !client.IsRetryable(err) && !admin.MayPass(err) && !send.Unfinished(ctx, m) {
+		_ = loaders.Release(ctx) // it lapses anyway
+	}
+	if ctx.Err() != nil && err != nil || client.IsRetryable(err) || admin.MayPass(err) {
+		if m.Salvage == nil && !o.follow {
+			return cfg, nil, fmt.Errorf("%w; run the command again with --at %d to go on", err, m.Timestamp)
+		}
+		return cfg, nil, fmt.Errorf("%w; run the command again to go on", err)
+	}
+	return cfg, count, err
+}
+
 func (s *session) restore(ctx context.Context, c *client.Client, from string, o restoreOptions) error {
 	at, err := timeToRestore(ctx, c, o.at)
 	if err != nil {
@@ -258,31 +290,19 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, o 
 		return err
 	}
 	// The same words can mean another time by now, and other words a change of mind. Only the user knows which.
-	if begun, err := send.Begun(ctx, loaders.Manifest); err != nil {
+	if begun, first, err := send.Begun(ctx, loaders.Manifest); err != nil {
 		return err
+	} else if first.Restoration.GetStandby() {
+		return restore.ErrStandby
 	} else if begun != 0 {
 		return fmt.Errorf("the cluster has begun to restore another time, %s: give --at %d to go on with that, or use a new cluster", clockTime(begun), begun)
 	}
 	if err := restore.CheckApart(loaders.Manifest.Salvage, loaders.Addresses, loaders.Authorities); err != nil && !o.oldIsGone {
 		return fmt.Errorf("%w, or see --old-nodes-are-gone", err)
 	}
-	m, steps := loaders.Manifest, s.steps()
-	cfg := restore.Config{
-		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
-		Now: time.Now().UnixNano(), Reached: loaders.Reached, Lead: loaders.Lead, Nodes: loaders,
-	}
-	s.warnUnheld(loaders.Hold(ctx))
-	count, err := restore.Run(ctx, cfg)
-	steps.bar.clear()
-	if err == nil || ctx.Err() == nil && !client.IsRetryable(err) && !admin.MayPass(err) && !send.Unfinished(ctx, m) {
-		_ = loaders.Release(ctx) // it lapses anyway
-	}
-	if ctx.Err() != nil && err != nil || client.IsRetryable(err) || admin.MayPass(err) {
-		if m.Salvage == nil {
-			return fmt.Errorf("%w; run the command again with --at %d to go on", err, m.Timestamp)
-		}
-		return fmt.Errorf("%w; run the command again to go on", err)
-	} else if err != nil {
+	m := loaders.Manifest
+	cfg, count, err := s.load(ctx, send, loaders, o)
+	if err != nil {
 		return err
 	}
 	if cfg.LeavesBehind() {
@@ -333,14 +353,32 @@ func (p *stages) say(text string) {
 
 func newOpen() *cobra.Command {
 	const rangesAtOnce = 32
-	cmd := leaderCommand(&cobra.Command{
+	var o restoreOptions
+	cmd := &cobra.Command{
 		Use:   "open",
-		Short: "Let clients into a cluster that was restored from a salvage",
-		Long: `Let clients into a cluster that was restored from a salvage. This cannot be undone.
+		Short: "Let clients into a standby, or a cluster that was restored from a salvage",
+		Long: `Let clients into a standby, or a cluster that was restored from a salvage. This cannot be undone.
 
-Until then only seam's own commands are served, and with TLS only with an admin
-certificate. Use them to correct what "seam doubt report" names. See docs/salvage.md.`,
-	}, 0, func(ctx context.Context, s *session, send restore.Send, _ [][]byte) error {
+A standby first applies what its place still has. Nothing here stops the cluster that it
+follows: stop that one's nodes for good first. See docs/standby.md.
+
+After a salvage only seam's own commands are served until then, and with TLS only with an
+admin certificate. Use them to correct what "seam doubt report" names. See docs/salvage.md.`,
+	}
+	keyCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, _ [][]byte) error {
+		status, err := s.admin.Status(ctx)
+		if err == nil {
+			o.identities, err = identitiesOf(cmd)
+		}
+		if err != nil {
+			return err
+		}
+		send := toLeaders(c)
+		if status.Version >= uint32(versions.Four) {
+			if opened, err := s.openStandby(ctx, c, o); opened || err != nil {
+				return err
+			}
+		}
 		if err := send.Open(ctx, rangesAtOnce); err != nil {
 			return err
 		}
@@ -350,6 +388,10 @@ certificate. Use them to correct what "seam doubt report" names. See docs/salvag
 		}
 		return s.printApplied(result, "%s", result.advice())
 	})
+	addIdentity(cmd)
+	// --as-it-is is off by default, since it gives up writes that the place may still have. Give it if the place is lost too (journal/decisions/standby.md).
+	cmd.Flags().BoolVar(&o.asItIs, "as-it-is", false, "open a standby at the time that it has reached, without a look at its place")
+	cmd.Flags().BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the standby's place: take its later backups for the real one's")
 	cobra.CheckErr(cmd.Flags().MarkHidden("escaped"))
 	return cmd
 }

@@ -161,7 +161,7 @@ func (c statusJSON) write(w io.Writer) error {
 		fmt.Fprintf(t, "There are %d more findings, which --json lists.\n", len(c.Findings)-shown)
 	}
 	if c.Closed {
-		fmt.Fprintln(t, `CLOSED: the cluster refuses applications until "seam restore" has finished, and after a salvage until "seam open".`)
+		fmt.Fprintln(t, `CLOSED: the cluster refuses applications until "seam restore" has finished, and as a standby or after a salvage until "seam open".`)
 	}
 	c.writeUpgrade(t)
 	c.writeSystem(t)

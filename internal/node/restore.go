@@ -39,6 +39,11 @@ type restoreRun struct {
 	place place.Watch
 	// find reads the manifests once.
 	find func() (foundImage, error)
+
+	// A standby's run goes through many rounds, and keeps the last.
+	mu    sync.Mutex
+	want  restore.Want
+	round restore.Loader
 }
 
 type foundImage struct {
@@ -55,13 +60,19 @@ func (s *restoreService) Ping(_ context.Context, req *restore.Request) (*restore
 	return &restore.Response{}, s.n.server.CutOff() // or its loads would wait out their patience
 }
 
-func (s *restoreService) loader(req *restore.Request) (foundImage, error) {
+func (run *restoreRun) open(req *restore.Request) (backup.Bucket, error) {
+	bucket, err := run.place.Open(req.From)
+	if err != nil {
+		return nil, err
+	}
+	return backup.WithIdentities(bucket, req.Identities)
+}
+
+// runOf begins a run, if the request is its first.
+func (s *restoreService) runOf(req *restore.Request) *restoreRun {
 	run := new(restoreRun)
 	run.find = sync.OnceValues(func() (l foundImage, _ error) {
-		bucket, err := run.place.Open(req.From)
-		if err == nil {
-			bucket, err = backup.WithIdentities(bucket, req.Identities)
-		}
+		bucket, err := run.open(req)
 		if err != nil {
 			return l, err
 		}
@@ -75,9 +86,17 @@ func (s *restoreService) loader(req *restore.Request) (foundImage, error) {
 	if id := req.Run; !known {
 		time.AfterFunc(imageKept, func() { s.forget(id, run) })
 	}
-	l, err := first.(*restoreRun).find()
+	return first.(*restoreRun)
+}
+
+func (s *restoreService) loader(ctx context.Context, req *restore.Request) (foundImage, error) {
+	run := s.runOf(req)
+	if req.Since != 0 {
+		return s.round(ctx, run, req)
+	}
+	l, err := run.find()
 	if err != nil { // the next try must look again
-		s.runs.CompareAndDelete(req.Run, first)
+		s.runs.CompareAndDelete(req.Run, run)
 	}
 	switch {
 	case req.Backup == 0:
@@ -115,7 +134,7 @@ func (s *restoreService) with(ctx context.Context, req *restore.Request, fn func
 	if _, err := s.Ping(ctx, req); err != nil {
 		return err
 	}
-	l, err := s.loader(req)
+	l, err := s.loader(ctx, req)
 	if err == nil {
 		err = fn(l, keys.Span{Start: req.Start, End: req.End})
 	}
@@ -135,8 +154,10 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 		d.Authorities = s.n.certs.Authorities()
 	}
 	return d, s.with(ctx, req, func(l foundImage, _ keys.Span) error {
-		if req.Backup == 0 {
-			d.Manifest, d.Reached, d.Base = l.Outline(), l.Latest, l.Base()
+		if l.Image == nil { // nothing is new to a standby
+			d.Reached, d.Fork = l.Latest, int64(l.Fork)
+		} else if req.Backup == 0 {
+			d.Manifest, d.Reached, d.Base, d.Whole = l.Outline(), l.Latest, l.Base(), l.Whole
 			records, redo, exact := l.System()
 			if d.Inexact = !exact; len(redo) > 0 {
 				d.Manifest.System, exact = systemapi.Redo(records, redo)
@@ -179,7 +200,12 @@ func (s *restoreService) Announce(ctx context.Context, req *restore.Request) (*r
 }
 
 func (s *restoreService) Hold(ctx context.Context, req *restore.Request) (*restore.Response, error) {
-	return s.changeHold(ctx, req, func(h backup.Hold, b backup.Bucket) error { return h.Take(ctx, b, time.Now()) })
+	return s.changeHold(ctx, req, func(h backup.Hold, b backup.Bucket) error {
+		if req.Since != 0 {
+			return h.Move(ctx, b, time.Now())
+		}
+		return h.Take(ctx, b, time.Now())
+	})
 }
 
 func (s *restoreService) Release(ctx context.Context, req *restore.Request) (*restore.Response, error) {
@@ -194,7 +220,12 @@ func (s *restoreService) changeHold(ctx context.Context, req *restore.Request, c
 	if err != nil {
 		return nil, err
 	}
-	if _, err = bucket.Size(ctx, backup.Name{Timestamp: req.At}.File()); err == nil { // or this node lacks the mount
+	if req.Since != 0 {
+		_, err = backup.ReadTail(ctx, bucket, req.Since)
+	} else {
+		_, err = bucket.Size(ctx, backup.Name{Timestamp: req.At}.File())
+	}
+	if err == nil { // or this node lacks the mount
 		err = change(backup.Hold{At: req.At, By: fmt.Sprint(req.Cluster, req.Backup)}, bucket)
 	}
 	if errors.Is(err, backup.ErrAway) {

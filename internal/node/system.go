@@ -86,7 +86,11 @@ func (n *Node) systemStatus() *seampb.SystemStatus {
 		return nil
 	}
 	c := in.store.System()
-	return &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Cursors: c.Cursors, Backups: seampb.WithoutKeys(c.Backups), Stale: n.system.PollFailed() && in.store.SystemStale()}
+	status := &seampb.SystemStatus{Settings: c.Settings, Policies: c.Policies, Pins: c.Pins, Cursors: c.Cursors, Backups: seampb.WithoutKeys(c.Backups), Stale: n.system.PollFailed() && in.store.SystemStale()}
+	if c.Standby.Closed() {
+		status.Standby = c.Standby
+	}
+	return status
 }
 
 // sureTime is the cluster's clock, or 0 while the node is unsure of it.
@@ -122,5 +126,6 @@ func (s scrape) system(n *Node, stats store.Stats, st *seampb.SystemStatus) {
 	s.gauge("feed_lag_seconds", "How far behind the slowest open feed is, of those that this node serves or has lately been told of.", time.Duration(n.slowestFeed().GetLag()).Seconds())
 	s.cursors(n.timeForAges(), st.GetCursors(), n.cursors.BytesUsed())
 	s.backups(n, st.GetBackups())
+	s.standby(n, st.GetStandby())
 	s.counter("audit_entries_dropped_total", "Entries of the audit trail that came faster than they could be written.", n.system.Dropped())
 }

@@ -35,7 +35,7 @@ func (ctl *Controller) worthRaising(history int64) bool {
 
 // raiseThresholds reports whether it proposed to.
 func (ctl *Controller) raiseThresholds() bool {
-	h, aged := ctl.requestThresholds(), ctl.env.Peers.Expired(HistoryKept(ctl.env.Settings()))
+	h, aged := ctl.requestThresholds(), min(ctl.env.Peers.Expired(HistoryKept(ctl.env.Settings())), ctl.restoredThrough())
 	switch history := min(aged, ctl.env.GCLimit(ctl.desc().Span())); {
 	case ctl.worthRaising(history):
 		h = cmp.Or(h, &wire.Thresholds{})
@@ -109,7 +109,7 @@ func (ctl *Controller) requestThresholds() *wire.Thresholds {
 		return nil
 	}
 	if phase := ctl.state().Phase(); phase.Closed() && phase != seampb.Restoration_REVIEW { // a restore has checked the threshold, and may raise request.keep
-		return nil
+		return ctl.followedThresholds()
 	}
 	grace := min(max(keep/gracesPerKeep, shortestGrace), longestGrace)
 	marks, expired := ageMarks(marks, elapsed, keep+grace, d.Closed)

@@ -43,15 +43,18 @@ func (a *attempt) load(out *seampb.Response) error {
 			return err
 		}
 	}
+	resume, err := a.sweep()
 	if out != nil {
-		out.Resume = bytes.Clone(a.bounds.End)
+		out.Resume = bytes.Clone(resume)
 	}
-	return nil
+	return err
 }
 
 func (a *attempt) loadVersion(v *seampb.Item) error {
 	if !a.bounds.Contains(v.Key) {
 		return nil
+	} else if a.w.Load.Through != 0 {
+		return a.loadChange(v)
 	}
 	if a.proposed.Strict { // or the key's next write could be out of order, whatever the restore says is its latest time
 		a.s.Closed = max(a.s.Closed, v.Modified)
@@ -79,7 +82,12 @@ func (a *attempt) loadRecord(r *seampb.RequestRecord) error {
 const whyUnloadable = "the load holds something that no write could have left"
 
 func validateLoad(l *seampb.Load) *seampb.Error {
-	if slices.ContainsFunc(l.Versions, func(v *seampb.Item) bool { return !v.Loadable() }) ||
+	fits := (*seampb.Item).Loadable
+	if l.Through != 0 {
+		fits = func(v *seampb.Item) bool { return (v.Loadable() || v.IsDeletion()) && v.Modified <= l.Through }
+	}
+	if l.Through < 0 || l.Through > maxBorn || l.Sweep && l.Through == 0 ||
+		slices.ContainsFunc(l.Versions, func(v *seampb.Item) bool { return !fits(v) }) ||
 		slices.ContainsFunc(l.Records, func(r *seampb.RequestRecord) bool { return !r.Loadable() }) {
 		return invalid(whyUnloadable)
 	}
@@ -108,7 +116,7 @@ func validateRestoreStep(op *seampb.RangeOp) *seampb.Error {
 	case s == nil:
 	case s.Phase < seampb.Restoration_NONE || s.Phase > seampb.Restoration_OPEN:
 		return invalid("unknown phase of a restore %d", s.Phase)
-	case max(s.Latest, s.RequestThreshold, s.CallThreshold, s.DatedThreshold, s.Doubt) > maxBorn:
+	case max(s.Latest, s.RequestThreshold, s.CallThreshold, s.DatedThreshold, s.Doubt, s.Through) > maxBorn, s.Through < 0:
 		return invalid("the backup has a time that is no timestamp")
 	case len(s.Report) > seampb.MaxReportSize:
 		return invalid("the report has %d bytes; the limit is %d", len(s.Report), seampb.MaxReportSize)

@@ -147,6 +147,12 @@ func (s *State) retire(liveSize, ts int64) {
 	s.addGarbage(liveSize+mvcc.GarbageSize(nil, nil), ts)
 }
 
+// noteDeletion counts a version that deletes a key.
+func (s *State) noteDeletion(key []byte, liveSize, ts int64) {
+	s.DeletedBytes, s.DeletedSince = s.DeletedBytes+liveSize, mvcc.Earliest(s.DeletedSince, ts)
+	s.addGarbage(mvcc.GarbageSize(key, nil), ts)
+}
+
 // Recount takes what a collection counted in the data as it was before, and adds
 // what was written since.
 func (s *State) Recount(t mvcc.Tally, before *State) {

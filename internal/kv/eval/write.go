@@ -151,8 +151,7 @@ func (a *attempt) put(key []byte, present mvcc.Version, value []byte, writes, ts
 
 func (a *attempt) delete(key []byte, liveSize int64, nonce uint64, ts int64) error {
 	a.s.retire(liveSize, ts)
-	a.s.DeletedBytes, a.s.DeletedSince = a.s.DeletedBytes+liveSize, mvcc.Earliest(a.s.DeletedSince, ts)
-	a.s.addGarbage(mvcc.GarbageSize(key, nil), ts)
+	a.s.noteDeletion(key, liveSize, ts)
 	return a.b.Put(key, mvcc.Version{Timestamp: ts, Nonce: nonce})
 }
 

@@ -13,7 +13,17 @@ import (
 func (s State) Phase() seampb.Restoration_Phase { return s.GetRestoration().GetPhase() }
 
 // Loading reports whether versions may still arrive beneath the closed timestamp.
-func (s State) Loading() bool { return s.Phase() == seampb.Restoration_LOADING }
+func (s State) Loading() bool { return s.GetRestoration().Loading() }
+
+// Following reports whether the range takes the rounds of a standby (R78).
+func (s State) Following() bool {
+	return s.GetRestoration().GetStandby() && s.Phase() == seampb.Restoration_LOADED
+}
+
+// RaisesFloor reports whether a step keeps the range in its phase, and shuts out the loads of earlier rounds.
+func (s State) RaisesFloor(phase seampb.Restoration_Phase, backup uint64, floor int64) bool {
+	return s.Following() && phase == s.Phase() && backup == s.Restoration.Backup && floor > s.Restoration.Floor
+}
 
 // Restoring reports whether the range is closed to applications.
 func (s State) Restoring() bool { return s.Phase().Closed() }
@@ -27,7 +37,7 @@ func (s State) MayEnter(phase seampb.Restoration_Phase, backup uint64) bool {
 }
 
 func (s State) restore(r *wire.Restore) State {
-	if s.Merge != nil || !s.MayEnter(r.Next.Phase, r.Next.Backup) {
+	if s.Merge != nil || !s.MayEnter(r.Next.Phase, r.Next.Backup) && !s.RaisesFloor(r.Next.Phase, r.Next.Backup, r.Next.Floor) {
 		return s
 	}
 	next := s.edit()
@@ -40,7 +50,7 @@ func (s State) restore(r *wire.Restore) State {
 // Takes reports whether a write in the log may be applied. It may have been admitted in an earlier phase.
 func (s State) Takes(w *seampb.Write) bool {
 	if w.Kind() == seampb.LoadWrite {
-		return s.Loading() && w.Load.Backup == s.Restoration.Backup
+		return s.Loading() && w.Load.Backup == s.Restoration.Backup && s.Following() == (w.Load.Through != 0) && w.Load.Through >= s.Restoration.Floor
 	}
 	return !s.Restoring() || s.Phase() == seampb.Restoration_REVIEW
 }
@@ -54,6 +64,8 @@ func (s State) WhyClosed(r *seampb.Request) string {
 		return ""
 	case r.Admin && r.Read.GetThorough() && r.Read.Shape == seampb.Read_DIGEST: // a damaged store waits for it
 		return ""
+	case s.Restoration.Standby:
+		return `the cluster is a standby, and is closed until "seam open"`
 	case s.Phase() != seampb.Restoration_REVIEW:
 		return `the cluster is closed until "seam restore" has finished`
 	case r.Admin, finishes(r.Write.GetStep()):

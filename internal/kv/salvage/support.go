@@ -72,7 +72,7 @@ func (p *planner) judge(c *candidate, rivals []*candidate) verdict {
 		return agrees(m) && slices.Equal(c.records(m), []uint64{p.stores[m.Store].Incarnation})
 	}
 	switch state := c.final(); {
-	case state.Restoration.GetPhase() == seampb.Restoration_LOADING:
+	case state.Restoration.Loading():
 		return verdict{Support_MINORITY, "it was being restored, and may lack any key"}
 	case c.wrong:
 		return verdict{Support_MINORITY, "its best replica has failed a consistency check"}
@@ -108,7 +108,7 @@ func (p *planner) complete(c *candidate) int64 {
 	}
 	// Only old copies make a majority that has missed a change, unless that is a merge for which they froze.
 	forked := state.Frozen == nil && p.superseded(state.Range) && state.Range.HasMajority(missed)
-	loading := c.Stages[0].State.Restoration.GetPhase() == seampb.Restoration_LOADING || state.Restoration.GetPhase() == seampb.Restoration_LOADING
+	loading := c.Stages[0].State.Restoration.Loading() || state.Restoration.Loading()
 	if p.outdated || forked || loading || c.wrong || p.contested(state) {
 		return 0
 	}

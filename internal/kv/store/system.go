@@ -67,7 +67,7 @@ func (s *Store) SystemPoll() *seampb.SystemOp {
 	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Load() {
 		horizon = 0
 	}
-	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AgesKey, system.CompactedKey, system.RestoredKey}}
+	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AgesKey, system.CompactedKey, system.RestoredKey, system.StandbyKey}}
 }
 
 // AdoptSystem takes the answer to the last SystemPoll, which was sent at a time of the cluster's clock.

@@ -63,6 +63,9 @@ func (m *Marks) Learn(c *Copy, witnessed time.Duration) {
 		return
 	}
 	old, policies := m.tracks, c.Policies.expiring()
+	if c.Standby.Closed() { // its keys go on arriving with another cluster's timestamps
+		policies = nil
+	}
 	m.of, m.tracks = c, nil
 	for _, p := range policies {
 		t := &track{Policy: p, spacing: max(time.Duration(p.ExpireAfter)/time.Duration(min(max(allMarks/len(policies), 1), mostMarks)), leastSpacing)}

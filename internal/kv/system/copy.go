@@ -50,6 +50,8 @@ type Copy struct {
 	Compacted int64
 	// Restored says that a replica which knows of no restore has missed one.
 	Restored bool
+	// Standby is nil unless the cluster is one, or has been.
+	Standby *seampb.Standby
 	// AskedAt is when the node asked for it, by the cluster's clock. It is fresh until FreshUntil.
 	AskedAt, FreshUntil int64
 	// AskedAfter is a time of the store's monotonic clock. The copy has every change that was made before then.
@@ -77,6 +79,12 @@ func Decode(r Records) (*Copy, error) {
 		Ages: &ages, Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
 	}
 	c.Lacking = c.lacking()
+	if record := r.Get(StandbyKey); record != nil {
+		c.Standby = new(seampb.Standby)
+		if err := c.Standby.UnmarshalVT(record); err != nil {
+			return nil, err
+		}
+	}
 	return c, nil
 }
 

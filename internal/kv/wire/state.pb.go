@@ -1763,6 +1763,8 @@ type Restore struct {
 	// They are raised if it takes effect.
 	Thresholds    *Thresholds `protobuf:"bytes,2,opt,name=thresholds,proto3" json:"thresholds,omitempty"`
 	SalvageReport []byte      `protobuf:"bytes,3,opt,name=salvage_report,json=salvageReport,proto3" json:"salvage_report,omitempty"`
+	// Unless it is 0, a standby's range drops all that was loaded of later times.
+	Rewind        int64 `protobuf:"fixed64,4,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1816,6 +1818,13 @@ func (x *Restore) GetSalvageReport() []byte {
 		return x.SalvageReport
 	}
 	return nil
+}
+
+func (x *Restore) GetRewind() int64 {
+	if x != nil {
+		return x.Rewind
+	}
+	return 0
 }
 
 type Split struct {
@@ -2404,13 +2413,14 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\x05CLOSE\x10\x02\"A\n" +
 	"\aConvert\x12\x1c\n" +
 	"\tforgotten\x18\x01 \x01(\x10R\tforgotten\x12\x18\n" +
-	"\arebuilt\x18\x02 \x01(\x10R\arebuilt\"\x94\x01\n" +
+	"\arebuilt\x18\x02 \x01(\x10R\arebuilt\"\xac\x01\n" +
 	"\aRestore\x12(\n" +
 	"\x04next\x18\x01 \x01(\v2\x14.seam.v1.RestorationR\x04next\x128\n" +
 	"\n" +
 	"thresholds\x18\x02 \x01(\v2\x18.seam.wire.v1.ThresholdsR\n" +
 	"thresholds\x12%\n" +
-	"\x0esalvage_report\x18\x03 \x01(\fR\rsalvageReport\"N\n" +
+	"\x0esalvage_report\x18\x03 \x01(\fR\rsalvageReport\x12\x16\n" +
+	"\x06rewind\x18\x04 \x01(\x10R\x06rewind\"N\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12\x1d\n" +

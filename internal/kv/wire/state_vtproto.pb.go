@@ -584,6 +584,7 @@ func (m *Restore) CloneVT() *Restore {
 	}
 	r := new(Restore)
 	r.Thresholds = m.Thresholds.CloneVT()
+	r.Rewind = m.Rewind
 	if rhs := m.Next; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.Restoration }); ok {
 			r.Next = vtpb.CloneVT()
@@ -1628,6 +1629,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if string(this.SalvageReport) != string(that.SalvageReport) {
+		return false
+	}
+	if this.Rewind != that.Rewind {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3625,6 +3629,12 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rewind != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Rewind))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.SalvageReport) > 0 {
 		i -= len(m.SalvageReport)
 		copy(dAtA[i:], m.SalvageReport)
@@ -4717,6 +4727,9 @@ func (m *Restore) SizeVT() (n int) {
 	l = len(m.SalvageReport)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rewind != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9016,6 +9029,16 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				m.SalvageReport = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewind", wireType)
+			}
+			m.Rewind = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rewind = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13927,6 +13950,16 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SalvageReport = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewind", wireType)
+			}
+			m.Rewind = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rewind = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,8 @@ type Hold struct {
 	Base int64
 	// ID is the same in each run of one restore.
 	ID uint64
+	// Since is the time that a standby has reached, or 0. Its hold takes the place of its earlier ones.
+	Since int64
 }
 
 // Hold needs just one node that may write to the place.
@@ -43,7 +45,7 @@ func (c *Client) changeHold(ctx context.Context, h Hold, method loaderMethod[*re
 		ctx, cancel := context.WithTimeout(ctx, anyWithin) // a write may hang
 		defer cancel()
 		return call(c, live[i].Addr, func(conn *grpc.ClientConn) (*restore.Response, error) {
-			return method(restore.NewRestoreClient(conn), ctx, &restore.Request{Cluster: status.Cluster, From: h.From, At: h.Base, Backup: h.ID})
+			return method(restore.NewRestoreClient(conn), ctx, &restore.Request{Cluster: status.Cluster, From: h.From, At: h.Base, Backup: h.ID, Since: h.Since})
 		})
 	})
 	if len(failures) == 0 {
@@ -54,10 +56,12 @@ func (c *Client) changeHold(ctx context.Context, h Hold, method loaderMethod[*re
 
 // Hold takes the restore's own.
 func (l *Loaders) Hold(ctx context.Context) error {
-	return persist(ctx, func(ctx context.Context) error { return l.client.Hold(ctx, Hold{l.from, l.base, l.backup}) })
+	return persist(ctx, func(ctx context.Context) error { return l.client.Hold(ctx, l.hold()) })
 }
 
 // Release undoes that.
 func (l *Loaders) Release(ctx context.Context) error {
-	return persist(ctx, func(ctx context.Context) error { return l.client.Release(ctx, Hold{l.from, l.base, l.backup}) })
+	return persist(ctx, func(ctx context.Context) error { return l.client.Release(ctx, l.hold()) })
 }
+
+func (l *Loaders) hold() Hold { return Hold{l.from, l.base, l.backup, l.since} }

@@ -48,18 +48,20 @@ type Loaders struct {
 	identities  []string
 	at, base    int64
 	backup, run uint64
+	// These are set for a standby's round.
+	since int64
+	whole bool
 	// idle has a node's address once for each more piece of work that it can take.
 	idle chan string
 }
 
-// FindLoaders outlines what a place holds for a time, or for its latest if that is 0. Every node that answers must see the same.
-func (c *Client) FindLoaders(ctx context.Context, from string, at int64, identities ...string) (*Loaders, error) {
+// newLoaders also returns the nodes that are live.
+func (c *Client) newLoaders(ctx context.Context, from string, identities []string) (_ *Loaders, live []string, _ error) {
 	status, err := c.Status(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	l := &Loaders{Cluster: status.Cluster, client: c, lifetime: ctx, from: from, identities: identities, at: at, run: rand.Uint64(), idle: make(chan string, loadsAtOnce*len(status.Nodes))}
-	var live []string
+	l := &Loaders{Cluster: status.Cluster, client: c, lifetime: ctx, from: from, identities: identities, run: rand.Uint64(), idle: make(chan string, loadsAtOnce*len(status.Nodes))}
 	for _, n := range status.Nodes {
 		if n.Addr == "" || n.State == seampb.NodeStatus_GONE {
 			continue
@@ -71,6 +73,16 @@ func (c *Client) FindLoaders(ctx context.Context, from string, at int64, identit
 	for i := range l.Parallel() {
 		l.idle <- l.Addresses[i%len(l.Addresses)]
 	}
+	return l, live, nil
+}
+
+// FindLoaders outlines what a place holds for a time, or for its latest if that is 0. Every node that answers must see the same.
+func (c *Client) FindLoaders(ctx context.Context, from string, at int64, identities ...string) (*Loaders, error) {
+	l, live, err := c.newLoaders(ctx, from, identities)
+	if err != nil {
+		return nil, err
+	}
+	l.at = at
 	d, err := onSomeNode(ctx, l, restore.RestoreClient.Describe, keys.Span{})
 	if err != nil {
 		return nil, err
@@ -154,7 +166,9 @@ func onNode[T any](ctx context.Context, l *Loaders, addr string, method loaderMe
 			}
 		}
 	}()
-	req := &restore.Request{Cluster: l.Cluster, From: l.from, Identities: l.identities, At: l.at, Backup: l.backup, Run: l.run, Start: span.Start, End: span.End}
+	req := &restore.Request{
+		Cluster: l.Cluster, From: l.from, Identities: l.identities, At: l.at, Backup: l.backup, Run: l.run, Start: span.Start, End: span.End, Since: l.since, Whole: l.whole,
+	}
 	result, err := call(l.client, addr, func(conn *grpc.ClientConn) (T, error) { return method(restore.NewRestoreClient(conn), working, req) })
 	if err != nil && working.Err() != nil {
 		err = context.Cause(working)

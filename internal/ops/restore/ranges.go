@@ -67,16 +67,19 @@ func (send Send) Look(ctx context.Context, span keys.Span) ([]*seampb.RestoreSta
 }
 
 // Begun returns the time that an unfinished restore is loading, if that is another one of an outline's cluster, or else 0.
-func (send Send) Begun(ctx context.Context, outline *backup.Manifest) (int64, error) {
+// It also describes the first range.
+func (send Send) Begun(ctx context.Context, outline *backup.Manifest) (int64, *seampb.RestoreStatus, error) {
 	ranges, err := send.Look(ctx, keys.Span{})
-	if err != nil || ranges[0].Phase() < seampb.Restoration_LOADING || !slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase().Closed() }) {
-		return 0, err
+	if err != nil {
+		return 0, nil, err
+	} else if ranges[0].Phase() < seampb.Restoration_LOADING || !slices.ContainsFunc(ranges, func(s *seampb.RestoreStatus) bool { return s.Phase().Closed() }) {
+		return 0, ranges[0], nil
 	}
 	const longestOutage = int64(30 * 24 * time.Hour) // another cluster's ID gives a random time
 	if at := backup.TimeIn(ranges[0].Restoration.Backup, outline.Cluster); at != outline.Timestamp && max(outline.Timestamp-longestOutage, 0) < at && at < outline.Timestamp+longestOutage {
-		return at, nil
+		return at, ranges[0], nil
 	}
-	return 0, nil
+	return 0, ranges[0], nil
 }
 
 // Unfinished reports whether the cluster may hold just a part of an outline, and so needs its files again.
@@ -95,6 +98,8 @@ func (send Send) enter(ctx context.Context, span keys.Span, step *seampb.Restore
 			return ErrOtherBackup
 		case s.Phase() < step.Phase, s.Occupied:
 			return stuckError{s}
+		case step.Phase == seampb.Restoration_LOADING:
+			return otherRestore(s, step.Backup, step.Through != 0)
 		}
 		return nil
 	})

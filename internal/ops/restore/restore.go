@@ -32,6 +32,14 @@ var (
 	ErrRestored    = errors.New("the cluster is not empty: it has already been restored from these files, and is open")
 )
 
+// ErrStandby and ErrNoStandby refuse to go on with a restore in the other way than it began.
+var (
+	ErrStandby   = errors.New(`the cluster is a standby: pass --follow to go on, or run "seam open"`)
+	ErrNoStandby = errors.New("the cluster has begun a restore that does not follow, and a standby needs a new cluster")
+	// ErrCollected leaves the cluster as it was.
+	ErrCollected = errors.New(`the cluster has held keys, and collected their history since the backup's time: run "seam backup" again first, or use a new cluster`)
+)
+
 // clocksMayDiffer is the most that the caller's clock may move the cluster's.
 const clocksMayDiffer = time.Minute
 
@@ -65,6 +73,8 @@ type Config struct {
 	Reached int64
 	// Lead is how far the old cluster's time was ahead of the clocks. It may have served until now.
 	Lead time.Duration
+	// Standby has Run end once the ranges are loaded. They then take a Standby's rounds.
+	Standby bool
 	// Nodes is needed if the cluster may have held data.
 	Nodes Nodes
 	// Parallel is how many parts are worked on at once.
@@ -144,6 +154,9 @@ func Run(ctx context.Context, cfg Config) (*backup.Count, error) {
 			}
 		}
 	}
+	if r.Standby {
+		return count, nil
+	}
 	return count, r.finish(ctx)
 }
 
@@ -160,8 +173,8 @@ func (p part) bytes() (n int64) {
 }
 
 // divide makes parts enough to keep every node busy.
-func (r *run) divide(spans []*backup.Span) (parts []part) {
-	enough, size := min(part(spans).bytes()/int64(2*max(r.Parallel, 1)), maxPartBytes), int64(0)
+func divide(spans []*backup.Span, parallel int) (parts []part) {
+	enough, size := min(part(spans).bytes()/int64(2*max(parallel, 1)), maxPartBytes), int64(0)
 	for i, s := range spans {
 		if size += s.PlainBytes(); i == 0 || size > enough || !bytes.Equal(s.Start, spans[i-1].End) {
 			parts, size = append(parts, nil), s.PlainBytes()
@@ -175,16 +188,29 @@ func (r *run) divide(spans []*backup.Span) (parts []part) {
 func (r *run) judge(ctx context.Context, ranges []*seampb.RestoreStatus) error {
 	open := true
 	for _, s := range ranges {
-		switch {
-		case s.Phase() >= seampb.Restoration_LOADING && s.Restoration.Backup != r.id:
-			return ErrOtherBackup
-		case s.Occupied:
+		if err := otherRestore(s, r.id, r.Standby); err != nil {
+			return err
+		} else if s.Occupied {
 			return r.abandon(ctx, notEmpty(s))
 		}
 		open = open && s.Phase() == seampb.Restoration_OPEN
 	}
 	if open {
 		return ErrRestored
+	}
+	return nil
+}
+
+// otherRestore fails if a range has begun with another backup, or in the other way.
+func otherRestore(s *seampb.RestoreStatus, id uint64, standby bool) error {
+	switch {
+	case s.Phase() < seampb.Restoration_LOADING:
+	case s.Restoration.Standby && !standby:
+		return ErrStandby
+	case s.Restoration.Backup != id:
+		return ErrOtherBackup
+	case standby && !s.Restoration.Standby && s.Phase() != seampb.Restoration_OPEN:
+		return ErrNoStandby
 	}
 	return nil
 }
@@ -223,7 +249,7 @@ func unloaded(spans []*backup.Span, ranges []*seampb.RestoreStatus) (left []*bac
 // verify comes first, so that bad files leave the cluster fit for good ones.
 func (r *run) verify(ctx context.Context) (*backup.Count, error) {
 	var mu sync.Mutex
-	total, parts := new(backup.Count), r.divide(r.Manifest.Spans)
+	total, parts := new(backup.Count), divide(r.Manifest.Spans, r.Parallel)
 	count := r.counter("checking the files", len(parts))
 	return total, inParallel(ctx, r.Parallel, parts, func(ctx context.Context, p part) error {
 		defer count(1)
@@ -259,7 +285,9 @@ func (r *run) begin(ctx context.Context, _ []*backup.Span) error {
 		return err
 	}
 	for _, s := range ranges { // a closed one forgets no more, and none can take back what it has forgotten
-		if s.RequestThreshold < r.recalls {
+		if r.Standby && s.Phase() == seampb.Restoration_CLOSED && s.GcThreshold > r.Manifest.Timestamp {
+			return r.abandon(ctx, ErrCollected)
+		} else if s.RequestThreshold < r.recalls {
 			continue
 		}
 		keep, age := r.Manifest.RequestKeep, s.Now-s.RequestThreshold
@@ -273,7 +301,11 @@ func (r *run) begin(ctx context.Context, _ []*backup.Span) error {
 }
 
 func (r *run) enterAll(ctx context.Context, phase seampb.Restoration_Phase) error {
-	err := r.Send.enter(ctx, keys.Span{}, &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: r.historyAfter()})
+	step := &seampb.RestoreStep{Phase: phase, Backup: r.id, Latest: r.historyAfter()}
+	if r.Standby {
+		step.Through = r.Manifest.Timestamp
+	}
+	err := r.Send.enter(ctx, keys.Span{}, step)
 	if stuck, ok := errors.AsType[stuckError](err); ok && stuck.status.Occupied {
 		return r.abandon(ctx, notEmpty(stuck.status))
 	}
@@ -300,7 +332,7 @@ func (r *run) split(ctx context.Context, _ []*backup.Span) error {
 }
 
 func (r *run) load(ctx context.Context, spans []*backup.Span) error {
-	parts := r.divide(spans)
+	parts := divide(spans, r.Parallel)
 	count := r.counter("loading", len(parts))
 	return inParallel(ctx, r.Parallel, parts, func(ctx context.Context, p part) error {
 		defer count(1)

@@ -9,6 +9,7 @@
 package restore
 
 import (
+	seampb "github.com/seamkv/seam/api/seampb"
 	backup "github.com/seamkv/seam/internal/storage/backup"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -38,7 +39,10 @@ type Request struct {
 	Start []byte `protobuf:"bytes,8,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
 	// Those that open an encrypted place. The node keeps them only in memory.
-	Identities    []string `protobuf:"bytes,40,rep,name=identities,proto3" json:"identities,omitempty"`
+	Identities []string `protobuf:"bytes,40,rep,name=identities,proto3" json:"identities,omitempty"`
+	// Unless it is 0, the request is about a standby's round after this time. It is whole as in Want.
+	Since         int64 `protobuf:"fixed64,10,opt,name=since,proto3" json:"since,omitempty"`
+	Whole         bool  `protobuf:"varint,11,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +133,20 @@ func (x *Request) GetIdentities() []string {
 	return nil
 }
 
+func (x *Request) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Request) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 type Description struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The outline, unless the request had its ID.
@@ -144,7 +162,9 @@ type Description struct {
 	// Unless it is 0, two copies of the cluster went on from this time, and the outline is of a later one.
 	Fork int64 `protobuf:"fixed64,6,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The time of the full backup on which the outline rests.
-	Base          int64 `protobuf:"fixed64,7,opt,name=base,proto3" json:"base,omitempty"`
+	Base int64 `protobuf:"fixed64,7,opt,name=base,proto3" json:"base,omitempty"`
+	// Of a round: it has the whole state. It has no outline if the place has nothing new.
+	Whole         bool `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +248,125 @@ func (x *Description) GetBase() int64 {
 	return 0
 }
 
+func (x *Description) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+type SwapRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Was           *seampb.Standby        `protobuf:"bytes,2,opt,name=was,proto3" json:"was,omitempty"`
+	Next          *seampb.Standby        `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	System        []*seampb.SystemRecord `protobuf:"bytes,4,rep,name=system,proto3" json:"system,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwapRequest) Reset() {
+	*x = SwapRequest{}
+	mi := &file_internal_ops_restore_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwapRequest) ProtoMessage() {}
+
+func (x *SwapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ops_restore_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwapRequest.ProtoReflect.Descriptor instead.
+func (*SwapRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SwapRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *SwapRequest) GetWas() *seampb.Standby {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
+func (x *SwapRequest) GetNext() *seampb.Standby {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *SwapRequest) GetSystem() []*seampb.SystemRecord {
+	if x != nil {
+		return x.System
+	}
+	return nil
+}
+
+type SwapResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Standby       *seampb.Standby        `protobuf:"bytes,1,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwapResponse) Reset() {
+	*x = SwapResponse{}
+	mi := &file_internal_ops_restore_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwapResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwapResponse) ProtoMessage() {}
+
+func (x *SwapResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ops_restore_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwapResponse.ProtoReflect.Descriptor instead.
+func (*SwapResponse) Descriptor() ([]byte, []int) {
+	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SwapResponse) GetStandby() *seampb.Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type Use struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Used          bool                   `protobuf:"varint,1,opt,name=used,proto3" json:"used,omitempty"`
@@ -237,7 +376,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_ops_restore_service_proto_msgTypes[2]
+	mi := &file_internal_ops_restore_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +388,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_restore_service_proto_msgTypes[2]
+	mi := &file_internal_ops_restore_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +401,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Use) GetUsed() bool {
@@ -280,7 +419,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_ops_restore_service_proto_msgTypes[3]
+	mi := &file_internal_ops_restore_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +431,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_restore_service_proto_msgTypes[3]
+	mi := &file_internal_ops_restore_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,14 +444,14 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{3}
+	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{5}
 }
 
 var File_internal_ops_restore_service_proto protoreflect.FileDescriptor
 
 const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a$internal/storage/backup/backup.proto\"\xc5\x01\n" +
+	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a\x1fapi/seampb/system_records.proto\x1a$internal/storage/backup/backup.proto\"\xf1\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -323,7 +462,10 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x03end\x18\t \x01(\fR\x03end\x12\x1e\n" +
 	"\n" +
 	"identities\x18( \x03(\tR\n" +
-	"identitiesJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd5\x01\n" +
+	"identities\x12\x14\n" +
+	"\x05since\x18\n" +
+	" \x01(\x10R\x05since\x12\x14\n" +
+	"\x05whole\x18\v \x01(\bR\x05wholeJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xeb\x01\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12\x18\n" +
@@ -331,11 +473,19 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\ainexact\x18\x04 \x01(\bR\ainexact\x12\x12\n" +
 	"\x04lead\x18\x05 \x01(\x03R\x04lead\x12\x12\n" +
 	"\x04fork\x18\x06 \x01(\x10R\x04fork\x12\x12\n" +
-	"\x04base\x18\a \x01(\x10R\x04base\"\x19\n" +
+	"\x04base\x18\a \x01(\x10R\x04base\x12\x14\n" +
+	"\x05whole\x18\b \x01(\bR\x05whole\"\xa0\x01\n" +
+	"\vSwapRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\"\n" +
+	"\x03was\x18\x02 \x01(\v2\x10.seam.v1.StandbyR\x03was\x12$\n" +
+	"\x04next\x18\x03 \x01(\v2\x10.seam.v1.StandbyR\x04next\x12-\n" +
+	"\x06system\x18\x04 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\":\n" +
+	"\fSwapResponse\x12*\n" +
+	"\astandby\x18\x01 \x01(\v2\x10.seam.v1.StandbyR\astandby\"\x19\n" +
 	"\x03Use\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\bR\x04used\"\n" +
 	"\n" +
-	"\bResponse2\xfc\x03\n" +
+	"\bResponse2\xc1\x04\n" +
 	"\aRestore\x12;\n" +
 	"\x04Ping\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12B\n" +
 	"\bDescribe\x12\x18.seam.restore.v1.Request\x1a\x1c.seam.restore.v1.Description\x129\n" +
@@ -344,7 +494,8 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\bProspect\x12\x18.seam.restore.v1.Request\x1a\x14.seam.restore.v1.Use\x12?\n" +
 	"\bAnnounce\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12;\n" +
 	"\x04Hold\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12>\n" +
-	"\aRelease\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.ResponseB-Z+github.com/seamkv/seam/internal/ops/restoreb\x06proto3"
+	"\aRelease\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12C\n" +
+	"\x04Swap\x12\x1c.seam.restore.v1.SwapRequest\x1a\x1d.seam.restore.v1.SwapResponseB-Z+github.com/seamkv/seam/internal/ops/restoreb\x06proto3"
 
 var (
 	file_internal_ops_restore_service_proto_rawDescOnce sync.Once
@@ -358,38 +509,48 @@ func file_internal_ops_restore_service_proto_rawDescGZIP() []byte {
 	return file_internal_ops_restore_service_proto_rawDescData
 }
 
-var file_internal_ops_restore_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_ops_restore_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_ops_restore_service_proto_goTypes = []any{
-	(*Request)(nil),         // 0: seam.restore.v1.Request
-	(*Description)(nil),     // 1: seam.restore.v1.Description
-	(*Use)(nil),             // 2: seam.restore.v1.Use
-	(*Response)(nil),        // 3: seam.restore.v1.Response
-	(*backup.Manifest)(nil), // 4: seam.backup.v1.Manifest
-	(*backup.Count)(nil),    // 5: seam.backup.v1.Count
+	(*Request)(nil),             // 0: seam.restore.v1.Request
+	(*Description)(nil),         // 1: seam.restore.v1.Description
+	(*SwapRequest)(nil),         // 2: seam.restore.v1.SwapRequest
+	(*SwapResponse)(nil),        // 3: seam.restore.v1.SwapResponse
+	(*Use)(nil),                 // 4: seam.restore.v1.Use
+	(*Response)(nil),            // 5: seam.restore.v1.Response
+	(*backup.Manifest)(nil),     // 6: seam.backup.v1.Manifest
+	(*seampb.Standby)(nil),      // 7: seam.v1.Standby
+	(*seampb.SystemRecord)(nil), // 8: seam.v1.SystemRecord
+	(*backup.Count)(nil),        // 9: seam.backup.v1.Count
 }
 var file_internal_ops_restore_service_proto_depIdxs = []int32{
-	4, // 0: seam.restore.v1.Description.manifest:type_name -> seam.backup.v1.Manifest
-	0, // 1: seam.restore.v1.Restore.Ping:input_type -> seam.restore.v1.Request
-	0, // 2: seam.restore.v1.Restore.Describe:input_type -> seam.restore.v1.Request
-	0, // 3: seam.restore.v1.Restore.Verify:input_type -> seam.restore.v1.Request
-	0, // 4: seam.restore.v1.Restore.Load:input_type -> seam.restore.v1.Request
-	0, // 5: seam.restore.v1.Restore.Prospect:input_type -> seam.restore.v1.Request
-	0, // 6: seam.restore.v1.Restore.Announce:input_type -> seam.restore.v1.Request
-	0, // 7: seam.restore.v1.Restore.Hold:input_type -> seam.restore.v1.Request
-	0, // 8: seam.restore.v1.Restore.Release:input_type -> seam.restore.v1.Request
-	3, // 9: seam.restore.v1.Restore.Ping:output_type -> seam.restore.v1.Response
-	1, // 10: seam.restore.v1.Restore.Describe:output_type -> seam.restore.v1.Description
-	5, // 11: seam.restore.v1.Restore.Verify:output_type -> seam.backup.v1.Count
-	3, // 12: seam.restore.v1.Restore.Load:output_type -> seam.restore.v1.Response
-	2, // 13: seam.restore.v1.Restore.Prospect:output_type -> seam.restore.v1.Use
-	3, // 14: seam.restore.v1.Restore.Announce:output_type -> seam.restore.v1.Response
-	3, // 15: seam.restore.v1.Restore.Hold:output_type -> seam.restore.v1.Response
-	3, // 16: seam.restore.v1.Restore.Release:output_type -> seam.restore.v1.Response
-	9, // [9:17] is the sub-list for method output_type
-	1, // [1:9] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6,  // 0: seam.restore.v1.Description.manifest:type_name -> seam.backup.v1.Manifest
+	7,  // 1: seam.restore.v1.SwapRequest.was:type_name -> seam.v1.Standby
+	7,  // 2: seam.restore.v1.SwapRequest.next:type_name -> seam.v1.Standby
+	8,  // 3: seam.restore.v1.SwapRequest.system:type_name -> seam.v1.SystemRecord
+	7,  // 4: seam.restore.v1.SwapResponse.standby:type_name -> seam.v1.Standby
+	0,  // 5: seam.restore.v1.Restore.Ping:input_type -> seam.restore.v1.Request
+	0,  // 6: seam.restore.v1.Restore.Describe:input_type -> seam.restore.v1.Request
+	0,  // 7: seam.restore.v1.Restore.Verify:input_type -> seam.restore.v1.Request
+	0,  // 8: seam.restore.v1.Restore.Load:input_type -> seam.restore.v1.Request
+	0,  // 9: seam.restore.v1.Restore.Prospect:input_type -> seam.restore.v1.Request
+	0,  // 10: seam.restore.v1.Restore.Announce:input_type -> seam.restore.v1.Request
+	0,  // 11: seam.restore.v1.Restore.Hold:input_type -> seam.restore.v1.Request
+	0,  // 12: seam.restore.v1.Restore.Release:input_type -> seam.restore.v1.Request
+	2,  // 13: seam.restore.v1.Restore.Swap:input_type -> seam.restore.v1.SwapRequest
+	5,  // 14: seam.restore.v1.Restore.Ping:output_type -> seam.restore.v1.Response
+	1,  // 15: seam.restore.v1.Restore.Describe:output_type -> seam.restore.v1.Description
+	9,  // 16: seam.restore.v1.Restore.Verify:output_type -> seam.backup.v1.Count
+	5,  // 17: seam.restore.v1.Restore.Load:output_type -> seam.restore.v1.Response
+	4,  // 18: seam.restore.v1.Restore.Prospect:output_type -> seam.restore.v1.Use
+	5,  // 19: seam.restore.v1.Restore.Announce:output_type -> seam.restore.v1.Response
+	5,  // 20: seam.restore.v1.Restore.Hold:output_type -> seam.restore.v1.Response
+	5,  // 21: seam.restore.v1.Restore.Release:output_type -> seam.restore.v1.Response
+	3,  // 22: seam.restore.v1.Restore.Swap:output_type -> seam.restore.v1.SwapResponse
+	14, // [14:23] is the sub-list for method output_type
+	5,  // [5:14] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_ops_restore_service_proto_init() }
@@ -403,7 +564,7 @@ func file_internal_ops_restore_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ops_restore_service_proto_rawDesc), len(file_internal_ops_restore_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Restore_Announce_FullMethodName = "/seam.restore.v1.Restore/Announce"
 	Restore_Hold_FullMethodName     = "/seam.restore.v1.Restore/Hold"
 	Restore_Release_FullMethodName  = "/seam.restore.v1.Restore/Release"
+	Restore_Swap_FullMethodName     = "/seam.restore.v1.Restore/Swap"
 )
 
 // RestoreClient is the client API for Restore service.
@@ -52,6 +53,8 @@ type RestoreClient interface {
 	// Hold keeps a prune from the full backup of the request's time, and Release lets it again. The request's backup tells holds apart.
 	Hold(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 	Release(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
+	// Swap is Source.Swap.
+	Swap(ctx context.Context, in *SwapRequest, opts ...grpc.CallOption) (*SwapResponse, error)
 }
 
 type restoreClient struct {
@@ -142,6 +145,16 @@ func (c *restoreClient) Release(ctx context.Context, in *Request, opts ...grpc.C
 	return out, nil
 }
 
+func (c *restoreClient) Swap(ctx context.Context, in *SwapRequest, opts ...grpc.CallOption) (*SwapResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SwapResponse)
+	err := c.cc.Invoke(ctx, Restore_Swap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RestoreServer is the server API for Restore service.
 // All implementations must embed UnimplementedRestoreServer
 // for forward compatibility.
@@ -162,6 +175,8 @@ type RestoreServer interface {
 	// Hold keeps a prune from the full backup of the request's time, and Release lets it again. The request's backup tells holds apart.
 	Hold(context.Context, *Request) (*Response, error)
 	Release(context.Context, *Request) (*Response, error)
+	// Swap is Source.Swap.
+	Swap(context.Context, *SwapRequest) (*SwapResponse, error)
 	mustEmbedUnimplementedRestoreServer()
 }
 
@@ -195,6 +210,9 @@ func (UnimplementedRestoreServer) Hold(context.Context, *Request) (*Response, er
 }
 func (UnimplementedRestoreServer) Release(context.Context, *Request) (*Response, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
+func (UnimplementedRestoreServer) Swap(context.Context, *SwapRequest) (*SwapResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Swap not implemented")
 }
 func (UnimplementedRestoreServer) mustEmbedUnimplementedRestoreServer() {}
 func (UnimplementedRestoreServer) testEmbeddedByValue()                 {}
@@ -361,6 +379,24 @@ func _Restore_Release_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Restore_Swap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SwapRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServer).Swap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Restore_Swap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServer).Swap(ctx, req.(*SwapRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Restore_ServiceDesc is the grpc.ServiceDesc for Restore service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -399,6 +435,10 @@ var Restore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Restore_Release_Handler,
+		},
+		{
+			MethodName: "Swap",
+			Handler:    _Restore_Swap_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

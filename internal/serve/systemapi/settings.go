@@ -37,35 +37,50 @@ func (s *Service) ChangeSettings(ctx context.Context, req *seampb.ChangeSettings
 
 // Import takes over another cluster's settings, policies and audit trail. Status tells if this one has too few nodes for them.
 func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seampb.ClusterSettings, error) {
-	other, err := system.Decode(req.Records)
+	other, entries, err := imported(req.Records)
 	if err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "the system records are unreadable: %v", err)
+		return nil, err
+	}
+	return settingsIn(s.commit(ctx, change{req.Nonce, "import", strings.Join(other.Settings, " "),
+		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+			puts, err := putOver(c, c.Settings, c.Policies, other)
+			return append(puts, entries...), err
+		}}))
+}
+
+// imported checks another cluster's records, and returns the puts that add its audit trail.
+func imported(records system.Records) (*system.Copy, []*seampb.SystemUpdate_Put, error) {
+	other, err := system.Decode(records)
+	if err != nil {
+		return nil, nil, status.Errorf(codes.InvalidArgument, "the system records are unreadable: %v", err)
 	}
 	if !other.Policies.WellFormed() {
-		return nil, status.Error(codes.InvalidArgument, "the policies are unreadable")
+		return nil, nil, status.Error(codes.InvalidArgument, "the policies are unreadable")
 	}
 	var entries []*seampb.SystemUpdate_Put
 	for _, t := range trims {
 		trail := other.Records.Under(t.Prefix)
 		if _, err := entriesIn(trail); err != nil {
-			return nil, status.Errorf(codes.InvalidArgument, "the records under %s are unreadable", t.Prefix)
+			return nil, nil, status.Errorf(codes.InvalidArgument, "the records under %s are unreadable", t.Prefix)
 		}
 		for _, r := range Trimmed(trail) { // a write spares its own entries, so a trail can be over its room
 			entries = append(entries, &seampb.SystemUpdate_Put{Key: r.Key, Value: r.Value, IfAbsent: true})
 		}
 	}
-	return settingsIn(s.commit(ctx, change{req.Nonce, "import", strings.Join(other.Settings, " "),
-		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-			puts, err := putSettings(c, other.Settings, c.Settings, nil)
-			if err != nil {
-				return nil, err
-			}
-			policies, err := c.SetPolicies(c.Policies.Over(other.Policies))
-			if err != nil {
-				return nil, status.Errorf(codes.FailedPrecondition, "with this cluster's own, %v", err)
-			}
-			return append(append(puts, policies), entries...), nil
-		}}))
+	return other, entries, nil
+}
+
+// putOver gives a cluster another's settings and policies, beneath its own.
+func putOver(c *system.Copy, ownSettings []string, own system.Policies, other *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+	puts, err := putSettings(c, other.Settings, ownSettings, nil)
+	if err != nil {
+		return nil, err
+	}
+	policies, err := c.SetPolicies(own.Over(other.Policies))
+	if err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "with this cluster's own, %v", err)
+	}
+	return append(puts, policies), nil
 }
 
 func putSettings(c *system.Copy, from, set, unset []string) ([]*seampb.SystemUpdate_Put, error) {

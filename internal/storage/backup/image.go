@@ -29,6 +29,8 @@ type Image struct {
 	deletedFrom int64
 	// mergeBytes bounds the changes that a Scan holds.
 	mergeBytes int
+	// since is set if it has only the changes after that time, deletions among them. Its base then has no data.
+	since int64
 	// spare is nil unless the place can restore the same time without base.
 	spare *spare
 }
@@ -118,9 +120,12 @@ func (im *Image) cut() (spans []*Span) {
 		marks = append(marks, mark{p.extent().First, int64(p.extent().PlainLength), false})
 	}
 	slices.SortStableFunc(marks, func(a, b mark) int { return bytes.Compare(a.key, b.key) })
-	open, changed := &Span{}, int64(0)
+	open, changed, enough := &Span{}, int64(0), int64(outlineSpanBytes)
+	if im.since != 0 {
+		enough = min(enough, int64(len(im.changes))*roundSpanBytes)
+	}
 	for _, m := range marks {
-		if (m.cuts || changed >= outlineSpanBytes) && !bytes.Equal(m.key, open.Start) {
+		if (m.cuts || changed >= enough) && !bytes.Equal(m.key, open.Start) {
 			open.End, spans = m.key, append(spans, open)
 			open, changed = &Span{Start: m.key}, 0
 		}

@@ -131,9 +131,25 @@ func (h Hold) Take(ctx context.Context, b Bucket, now time.Time) error {
 	return ctx.Err()
 }
 
+// Move is Take for a standby, whose earlier marks then go.
+func (h Hold) Move(ctx context.Context, b Bucket, now time.Time) error {
+	earlier, err := b.List(ctx, holdPrefix)
+	if err == nil {
+		err = h.Take(ctx, b, now)
+	}
+	if err != nil {
+		return err
+	}
+	return h.delete(ctx, b, earlier)
+}
+
 // Release ends it.
 func (h Hold) Release(ctx context.Context, b Bucket) error {
 	files, err := b.List(ctx, holdPrefix)
+	return errors.Join(err, h.delete(ctx, b, files))
+}
+
+func (h Hold) delete(ctx context.Context, b Bucket, files []string) (err error) {
 	for _, file := range files {
 		if strings.Contains(file, h.holder()) {
 			err = errors.Join(err, b.Delete(ctx, file))

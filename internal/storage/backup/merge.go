@@ -136,7 +136,7 @@ func (m *merge) release(span keys.Span) (changed bool) {
 		if !found || !span.Contains(v.Key) {
 			return found && bytes.Equal(v.Key, span.End)
 		}
-		if m.newest.DeleteMin(); !v.Deleted() {
+		if m.newest.DeleteMin(); !v.Deleted() || m.since != 0 {
 			m.out.put(v)
 		}
 	}

@@ -32,10 +32,16 @@ func ReadReach(ctx context.Context, b Bucket, at int64) (r Reach, _ error) {
 	if r.Fork, err = forkAround(ctx, b, names, cmp.Or(at, names[len(names)-1].Timestamp)); err != nil {
 		return r, err
 	}
+	err = r.survey(ctx, b, names)
+	return r, err
+}
+
+// survey sets all but the fork. names end with the place's newest.
+func (r *Reach) survey(ctx context.Context, b Bucket, names []Name) error {
 	names = names[max(len(names)-leadSamples, 0):]
 	files, err := b.Survey(ctx, manifestPrefix, manifestPrefix+justBefore(names[0].Timestamp))
 	if err != nil {
-		return r, err
+		return err
 	}
 	for _, n := range names {
 		r.Latest = n.Timestamp
@@ -43,7 +49,7 @@ func ReadReach(ctx context.Context, b Bucket, at int64) (r Reach, _ error) {
 			r.Lead = max(r.Lead, time.Duration(n.Timestamp-file.Modified))
 		}
 	}
-	return r, nil
+	return nil
 }
 
 // forkAround returns the place's recorded fork, or an earlier one that the manifests around a time show.

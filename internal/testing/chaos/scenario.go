@@ -101,6 +101,8 @@ var Scenarios = []Scenario{
 	{"backup", Quick, backupScript, "a backup follows payments and archival while its owners fail; a restore equals a scan, and no repeat pays twice"},
 	{"backup-places", Quick, placesScript, "a folder and S3 lose files, fail and are pruned; each backup that is confirmed is restored, and equals a scan"},
 	{"backup-partial", Manual, oneSize(partialScript()), "a backup follows payments through two losses of ranges, and a time in between is restored"},
+	{"standby", System, oneSize(standbyScript(false)), "a standby follows through kills, full backups and prunes; once opened it equals a scan, and no repeat pays twice"},
+	{"standby-place-lost", Manual, oneSize(standbyScript(true)), "the same, opened in the middle of a round whose place is lost"},
 	{"archive", Quick, archiveScript, "archivals are cut short beside late writers, in a storm; no acknowledged write is lost, and a feed marks just their deletions"},
 
 	// Threads that are held between two statements.

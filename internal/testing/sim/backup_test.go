@@ -13,7 +13,7 @@ import (
 func TestBackupsInStorms(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, slices.Collect(Seeds(FirstBackupSeed, 6)), false)
-	if total.Stores[judgedImages] < 20 || total.Stores[restoredBackups] == 0 {
+	if total.Stores[judgedImages] < 20 || total.Stores[restoredBackups] == 0 || total.Stores[openedStandbys] == 0 {
 		t.Errorf("the backups did too little: %v", total.Stores)
 	}
 }

@@ -40,11 +40,15 @@ func TestOnlyAConfirmedLeaderAnswersAPoll(t *testing.T) {
 	}
 }
 
-func emptyCluster(t *testing.T) *Cluster {
+func emptyCluster(t *testing.T, changes ...func(*Config)) *Cluster {
 	t.Parallel()
 	s := settings.Default()
 	s.LogMaxEntries, s.RangeMergeAfter = 4, 0
-	c := New(Config{Nodes: 3, Settings: s, Still: true, Keys: []string{"a", "z"}})
+	config := Config{Nodes: 3, Settings: s, Still: true, Keys: []string{"a", "z"}}
+	for _, change := range changes {
+		change(&config)
+	}
+	c := New(config)
 	t.Cleanup(func() {
 		if c.Close(); c.Err() != nil {
 			t.Error(c.Err())

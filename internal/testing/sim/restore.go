@@ -128,7 +128,7 @@ func (c *Cluster) disturb(goOn func() bool) {
 	})
 }
 
-// knock sends an application's requests to any node, once the load has begun.
+// knock sends an application's requests to any node, and requires a refusal, for as long as loading is set.
 func (c *Cluster) knock(goOn func() bool, loading *bool) {
 	if !goOn() {
 		return
@@ -142,7 +142,7 @@ func (c *Cluster) knock(goOn func() bool, loading *bool) {
 		&seampb.Request{Read: &seampb.Read{Key: key, Mode: seampb.Read_RECENT, Shape: seampb.Read_SCAN}})
 	c.unjudged(request, time.Second, func(response *seampb.Response) {
 		// A follower that is behind may still show the empty cluster.
-		if response.Error == nil && (request.Read.GetMode() != seampb.Read_RECENT || len(response.Items) > 0) {
+		if *loading && response.Error == nil && (request.Read.GetMode() != seampb.Read_RECENT || len(response.Items) > 0) {
 			c.Failf("a closed cluster answered%s with%s", fields(request), fields(response))
 		}
 	})

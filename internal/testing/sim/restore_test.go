@@ -65,10 +65,6 @@ func entering(phase seampb.Restoration_Phase) func(*seampb.Request) bool {
 	return func(r *seampb.Request) bool { return r.RangeOp.GetRestore().GetPhase() == phase }
 }
 
-func mutate(key string, m *seampb.Mutation) *seampb.Request {
-	return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Mutation: m}}
-}
-
 func TestRestoresInStorms(t *testing.T) {
 	t.Parallel()
 	eachSalvageSeed(t, 2**salvageSeeds, func(seed uint64) *Cluster {

@@ -65,6 +65,9 @@ func Run(seed uint64, log Log) Result {
 		c.Pace = rough
 		c.endInSalvage(newStorm(c, backups))
 	}
+	if c.err == nil && mix.backup {
+		c.follower.standBy()
+	}
 	counts := c.Close()
 	return Result{seed, c.Err(), c.Hash(), counts}
 }

@@ -169,7 +169,10 @@ func (m *Machine) applyRestore(b *mvcc.Batch, e *Entry) (Result, error) {
 	if !m.applyChange(e.Change, e.Position) {
 		return Result{}, nil
 	}
-	if m.raiseThresholds(e.Change.Restore.Thresholds); !m.State.Loading() {
+	m.raiseThresholds(e.Change.Restore.Thresholds)
+	if to := e.Change.Restore.Rewind; to != 0 {
+		return Result{Changed: true}, m.Data.Rewind(b, m.span, to)
+	} else if m.State.Phase() != seampb.Restoration_LOADING {
 		return Result{Changed: true}, nil
 	}
 	m.spanDeletes.replace(b, m.rangeID, mvcc.Tombstones{})

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/ops/restore"
+)
+
+// round finds a standby's. A request with no backup asks what there is, and any other loads a part of that.
+func (s *restoreService) round(ctx context.Context, run *restoreRun, req *restore.Request) (l foundImage, _ error) {
+	want := restore.Want{Since: req.Since, At: req.At, Whole: req.Whole}
+	bucket, err := run.open(req)
+	if err != nil {
+		return l, err
+	}
+	if req.Backup == 0 {
+		found, tail, err := restore.FindRound(ctx, bucket, want)
+		if l.Loader = found; err == nil {
+			l.Reach, err = tail.Reach(ctx, found.Through)
+		}
+		return l, err
+	}
+	run.mu.Lock()
+	defer run.mu.Unlock()
+	if run.want != want {
+		found, _, err := restore.FindRound(ctx, bucket, want)
+		if err != nil {
+			return l, err
+		} else if found.Whole != want.Whole {
+			return l, errors.New("this node does not see the round's manifests; every node must see the same files there")
+		}
+		run.want, run.round = want, found
+	}
+	l.Loader = run.round
+	l.Backup, l.Send, l.EndOf = req.Backup, s.send, func(key []byte) []byte { return s.n.directory.Lookup(key).GetRange().GetEnd() }
+	return l, nil
+}
+
+func (s *restoreService) Swap(ctx context.Context, req *restore.SwapRequest) (*restore.SwapResponse, error) {
+	if _, err := s.Ping(ctx, &restore.Request{Cluster: req.Cluster}); err != nil {
+		return nil, err
+	}
+	now, err := s.n.system.SwapStandby(ctx, req.Was, req.Next, req.System)
+	if err == nil && now.GetState() != req.Was.GetState() {
+		s.n.system.Poll(ctx)
+	}
+	return &restore.SwapResponse{Standby: now}, err
+}
+
+func (s scrape) standby(n *Node, r *seampb.Standby) {
+	var lag, behind time.Duration
+	if now := n.timeForAges(); r != nil {
+		lag, behind = time.Duration(max(now-r.Through, 0)), time.Duration(max(now-r.Checked, 0))
+	}
+	s.flag("standby", "Whether the cluster is a standby that has yet to be opened.", r != nil)
+	s.gauge("standby_lag_seconds", "How old a standby's data is. It grows to ten minutes while nothing is written to the cluster that it follows.", lag.Seconds())
+	s.gauge("standby_behind_seconds", "How long ago a standby last had all that its backup had.", behind.Seconds())
+}

@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+// renewEvery is how often a standby looks which nodes there are, and moves its hold.
+const renewEvery = time.Minute
+
+// Standby is restore.Source on a cluster's nodes. It is not safe for concurrent use.
+type Standby struct {
+	// From is the place.
+	From string
+	// Unheld is told if the files cannot be kept from a prune.
+	Unheld func(error)
+
+	client     *Client
+	identities []string
+	lifetime   context.Context
+	nodes      *Loaders
+	// retire ends the wait for those of them that have failed.
+	retire          func()
+	foundAt, heldAt time.Time
+}
+
+// Standby works until ctx ends.
+func (c *Client) Standby(ctx context.Context, from string, identities []string) (*Standby, error) {
+	s := &Standby{From: from, Unheld: func(error) {}, client: c, identities: identities, lifetime: ctx, retire: func() {}}
+	return s, s.findNodes()
+}
+
+// findNodes never turns to another cluster, whichever answers at the same addresses.
+func (s *Standby) findNodes() error {
+	if time.Since(s.foundAt) < renewEvery {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(s.lifetime)
+	nodes, _, err := s.client.newLoaders(ctx, s.From, s.identities)
+	if err != nil {
+		cancel()
+		return err
+	}
+	if s.retire(); s.nodes != nil {
+		nodes.Cluster, nodes.run = s.nodes.Cluster, s.nodes.run
+	}
+	s.nodes, s.retire, s.foundAt = nodes, cancel, time.Now()
+	return nil
+}
+
+// Cluster returns the standby's ID.
+func (s *Standby) Cluster() string { return s.nodes.Cluster }
+
+// Parallel is as for Loaders.
+func (s *Standby) Parallel() int { return s.nodes.Parallel() }
+
+// Swap has some node do it.
+func (s *Standby) Swap(ctx context.Context, was, next *seampb.Standby, system []*seampb.SystemRecord) (*seampb.Standby, error) {
+	resp, err := onSomeNode(ctx, s.nodes, func(c restore.RestoreClient, ctx context.Context, _ *restore.Request, _ ...grpc.CallOption) (*restore.SwapResponse, error) {
+		return c.Swap(ctx, &restore.SwapRequest{Cluster: s.nodes.Cluster, Was: was, Next: next, System: system})
+	}, keys.Span{})
+	return resp.GetStandby(), err
+}
+
+// Next has some node look at the place.
+func (s *Standby) Next(ctx context.Context, record *seampb.Standby, w restore.Want) (restore.Round, error) {
+	if err := s.findNodes(); err != nil {
+		return restore.Round{}, err
+	}
+	l := *s.nodes
+	l.from, l.since, l.at, l.whole = s.From, w.Since, w.At, w.Whole
+	d, err := onSomeNode(ctx, &l, restore.RestoreClient.Describe, keys.Span{})
+	if err != nil {
+		return restore.Round{}, err
+	}
+	l.backup, l.at, l.whole, l.base = record.Backup, d.Manifest.GetTimestamp(), d.Whole, w.Since
+	if d.Whole {
+		l.base = d.Base
+	}
+	if d.Whole || time.Since(s.heldAt) >= renewEvery {
+		s.heldAt = time.Now()
+		s.Unheld(s.client.Hold(ctx, l.hold()))
+	}
+	return restore.Round{Outline: d.Manifest, Reach: backup.Reach{Latest: d.Reached, Lead: time.Duration(d.Lead), Fork: backup.Fork(d.Fork)}, Whole: d.Whole, Load: l.Load}, nil
+}
+
+// Release lets a prune have the files that were held.
+func (s *Standby) Release(ctx context.Context, record *seampb.Standby) error {
+	l := *s.nodes
+	l.from, l.backup, l.since, l.base = s.From, record.Backup, record.Through, record.Through
+	return l.Release(ctx)
+}

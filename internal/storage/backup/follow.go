@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+)
+
+const (
+	// A round that is behind takes no further manifest once it has this much. An opening may have to take one back.
+	roundBytes, roundManifests = 128 << 20, 256
+	// A round's outline has a span for so many bytes of each manifest, which keeps several nodes busy.
+	roundSpanBytes = 512 << 10
+)
+
+// A Tail is the manifests of a place that end at or after the time which a standby has reached.
+type Tail struct {
+	bucket Bucket
+	since  int64
+	names  []Name
+}
+
+// ReadTail costs no more in S3 for a place that has many older files.
+func ReadTail(ctx context.Context, b Bucket, since int64) (Tail, error) {
+	files, err := b.Survey(ctx, manifestPrefix, manifestPrefix+justBefore(since))
+	t := Tail{b, since, manifestsAmong(slices.Collect(maps.Keys(files)))}
+	if err == nil && len(t.names) == 0 {
+		err = fmt.Errorf("it has no backup of %s, which the standby has reached, or of any later time: %w", describeTime(since), fs.ErrNotExist)
+	}
+	return t, err
+}
+
+// Latest returns the time of the place's newest manifest.
+func (t Tail) Latest() int64 { return t.names[len(t.names)-1].Timestamp }
+
+// Reach is ReadReach for a round that ends at a time. It reads no manifest if that is where the tail begins.
+func (t Tail) Reach(ctx context.Context, at int64) (r Reach, err error) {
+	if r.Fork, err = ReadFork(ctx, t.bucket); err != nil || t.Latest() == t.since {
+		r.Latest = t.Latest()
+		return r, err
+	}
+	if last, found := Timeline(t.names).Ending(at); found {
+		err = requireNoRival(ctx, t.bucket, t.names, last)
+	}
+	if found, ok := errors.AsType[*Rivals](err); ok {
+		fork := cmp.Or(found.Fork, Fork(t.since))
+		r.Fork, err = min(fork, cmp.Or(r.Fork, fork)), nil
+	}
+	if err == nil {
+		err = r.survey(ctx, t.bucket, t.names)
+	}
+	return r, err
+}
+
+// Changes returns an image of just the changes up to the end of a manifest. If at is 0, it takes as many as make a round.
+// It returns nil if no manifests lead there.
+func (t Tail) Changes(ctx context.Context, at int64) (*Image, error) {
+	chain := t.chain(at)
+	if len(chain) == 0 {
+		return nil, nil
+	}
+	im, size, errEnough := &Image{bucket: t.bucket, since: t.since, mergeBytes: mergeBytes}, int64(0), errors.New("enough")
+	err := inGroups(chain, func(n Name) (*Manifest, error) { return ReadNamed(ctx, t.bucket, n) }, func(m *Manifest) error {
+		if im.changes, im.at = append(im.changes, m), m.Timestamp; m.Cluster != im.changes[0].Cluster {
+			return sameCluster(im.changes[0], m)
+		}
+		for _, s := range m.Spans {
+			size += s.PlainBytes()
+		}
+		if at == 0 && (size >= roundBytes || len(im.changes) >= roundManifests) {
+			return errEnough
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errEnough) {
+		return nil, err
+	}
+	// The manifest before may have audit entries that were too late for it, and that those of changes leave out.
+	im.base = &Manifest{Cluster: im.changes[0].Cluster, Timestamp: t.since, Spans: []*Span{{}}}
+	if first := t.names[0]; first.Timestamp == t.since {
+		m, err := ReadNamed(ctx, t.bucket, first)
+		if err != nil && !Lost(err) {
+			return nil, err
+		}
+		im.base.System = m.GetSystem()
+	}
+	return im, nil
+}
+
+// chain returns manifests of changes that leave no gap from the tail's beginning to a time, or as far as there are any if that is 0.
+func (t Tail) chain(at int64) (chain []Name) {
+	reached := t.since
+	for _, n := range t.names {
+		if !n.Full() && n.Since <= reached && reached < n.Timestamp && (at == 0 || n.Timestamp <= at) {
+			chain, reached = append(chain, n), n.Timestamp
+		}
+	}
+	if at != 0 && reached != at {
+		return nil
+	}
+	return chain
+}

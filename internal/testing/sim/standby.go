@@ -1,0 +1,316 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/storage/backup"
+)
+
+const (
+	openedStandbys  = "standbys that were opened"
+	rewoundStandbys = "standbys that were opened in the middle of a round"
+	wholeRounds     = "rounds of a standby that took the whole state"
+)
+
+// A growingPlace shows a finished backup's manifests up to a time, but for those that it has lost.
+type growingPlace struct {
+	backup.Bucket
+	names []backup.Name
+	until int64
+	lost  map[backup.Name]bool
+}
+
+func newGrowingPlace(b backup.Bucket) *growingPlace {
+	names, _ := backup.ListManifests(context.Background(), b) // memory does not fail
+	return &growingPlace{Bucket: b, names: names, lost: map[backup.Name]bool{}}
+}
+
+func (p *growingPlace) hides(file string) bool {
+	return slices.ContainsFunc(p.names, func(n backup.Name) bool { return n.File() == file && (n.Timestamp > p.until || p.lost[n]) })
+}
+
+func (p *growingPlace) List(ctx context.Context, prefix string) ([]string, error) {
+	files, err := p.Bucket.List(ctx, prefix)
+	return slices.DeleteFunc(files, p.hides), err
+}
+
+func (p *growingPlace) Survey(ctx context.Context, prefix, after string) (map[string]backup.FileState, error) {
+	files, err := p.Bucket.Survey(ctx, prefix, after)
+	maps.DeleteFunc(files, func(file string, _ backup.FileState) bool { return p.hides(file) })
+	return files, err
+}
+
+// grow shows the next manifest, and reports whether there was one.
+func (p *growingPlace) grow() bool {
+	i := slices.IndexFunc(p.names, func(n backup.Name) bool { return n.Timestamp > p.until })
+	if i >= 0 {
+		p.until = p.names[i].Timestamp
+	}
+	return i >= 0
+}
+
+// prune leaves the next full backup, if there is one, and what follows it.
+func (p *growingPlace) prune() {
+	if i := slices.IndexFunc(p.names, func(n backup.Name) bool { return n.Full() && n.Timestamp >= p.until }); i >= 0 {
+		p.until = p.names[i].Timestamp
+		for _, n := range p.names[:i] {
+			p.lost[n] = true
+		}
+	}
+}
+
+// standbySource is what a standby's nodes do for its command.
+type standbySource struct {
+	c     *Cluster
+	place backup.Bucket
+	send  restore.Send
+}
+
+func (c *Cluster) standby(place backup.Bucket, send restore.Send) *restore.Standby {
+	return &restore.Standby{Send: send, Source: standbySource{c, place, send}, Now: c.Clock, CheckFork: backup.Fork.Err}
+}
+
+func (s standbySource) Next(ctx context.Context, record *seampb.Standby, w restore.Want) (restore.Round, error) {
+	l, tail, err := restore.FindRound(ctx, s.place, w)
+	if err != nil {
+		return restore.Round{}, err
+	}
+	l.Backup, l.Send = record.Backup, s.send
+	round := restore.Round{Reach: backup.Reach{Latest: tail.Latest()}, Whole: l.Whole, Load: l.Load}
+	if l.Image != nil {
+		round.Outline = l.Outline()
+	}
+	if l.Whole {
+		s.c.counts.note(wholeRounds)
+	}
+	return round, nil
+}
+
+func (s standbySource) Swap(ctx context.Context, was, next *seampb.Standby, _ []*seampb.SystemRecord) (*seampb.Standby, error) {
+	for update := (*seampb.SystemUpdate)(nil); ; {
+		resp, err := s.send(ctx, &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SYSTEM, System: &seampb.SystemOp{Update: update, Prefixes: []string{system.StandbyKey}}}})
+		if err != nil {
+			return nil, err
+		}
+		state, err := system.Decode(resp.System)
+		if err != nil {
+			return nil, err
+		}
+		put := state.SwapStandby(was, next)
+		if put == nil {
+			return state.Standby, nil
+		}
+		update = &seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{put}}
+	}
+}
+
+// beginStandby is "seam restore --follow", up to its first round.
+func beginStandby(s *restore.Standby, place backup.Bucket) error {
+	ctx := context.Background()
+	if err := s.Read(ctx); err != nil || s.Record != nil {
+		return err
+	}
+	image, err := backup.Find(ctx, place, 0)
+	if err != nil {
+		return err
+	}
+	m := image.Outline()
+	cfg := restore.Config{Manifest: m, Send: s.Send, Files: restore.Loader{Image: image, Backup: m.ID(), Send: s.Send}, Standby: true}
+	if _, err := restore.Run(ctx, cfg); err != nil {
+		return err
+	}
+	return s.Begin(ctx, cfg)
+}
+
+// standBy has a new cluster follow the backup.
+func (f *follower) standBy() {
+	c, old, place := f.c, f.c.config, newGrowingPlace(f.bucket)
+	if !place.grow() {
+		return
+	}
+	standby := New(Config{Seed: old.Seed + 2, Nodes: pick(c, 1, 3, 4), Workers: old.Workers, Settings: old.Settings, Keys: old.Keys, Transactions: old.Transactions, Pace: Calm, Pins: true})
+	standby.standByInStorm(place)
+	counts := standby.Close()
+	if standby.Err() != nil {
+		c.Failf("in the standby, %w", standby.Err())
+	}
+	for _, what := range []string{openedStandbys, rewoundStandbys, wholeRounds} {
+		for range counts.Stores[what] {
+			c.counts.note(what)
+		}
+	}
+}
+
+// A standbyStorm has commands that are killed, overtake each other and leave loads on their way, while the place grows and is pruned.
+type standbyStorm struct {
+	c     *Cluster
+	place *growingPlace
+	// late has the loads that may arrive once more.
+	late []*seampb.Request
+	// depth counts the commands that wait for one which has overtaken them.
+	depth int
+	// closed is set from the first round until some range is asked to open.
+	calm, closed bool
+}
+
+func (s *standbyStorm) send(ctx context.Context, request *seampb.Request) (*seampb.Response, error) {
+	c := s.c
+	if request.Admin = true; request.Write != nil {
+		s.late = append(s.late, request.CloneVT())
+	}
+	if len(s.late) > 0 && c.chance(0.2) {
+		c.unjudged(pick(c, s.late...).CloneVT(), time.Second, nil)
+	}
+	s.closed = s.closed && request.RangeOp.GetRestore().GetPhase() != seampb.Restoration_OPEN
+	switch {
+	case s.calm:
+	case c.chance(0.03):
+		return nil, errInterrupted
+	case s.depth == 0 && c.chance(0.03):
+		s.depth++
+		s.round()
+		s.depth--
+	case c.chance(0.01): // for longer than history.keep
+		c.RunFor(15 * time.Second)
+	}
+	return c.asAdmin()(ctx, request)
+}
+
+// round plays a command's start and its first round, and may fail for any reason.
+func (s *standbyStorm) round() {
+	c, command := s.c, s.c.standby(s.place, s.send)
+	if command.Read(context.Background()) != nil || !command.Record.Follows() {
+		return
+	}
+	for s.place.grow() && c.chance(0.3) {
+	}
+	if c.chance(0.1) {
+		s.place.prune()
+	}
+	_, _ = command.Step(context.Background(), c.chance(0.1))
+}
+
+// standByInStorm requires that the cluster, once it is opened, has what a restore of its record's time has.
+func (c *Cluster) standByInStorm(place *growingPlace) {
+	defer c.catch()
+	const giveUpAfter = 10 * time.Minute
+	ctx, s := context.Background(), &standbyStorm{c: c, place: place, depth: 1}
+	c.RunFor(time.Duration(min(max(place.names[len(place.names)-1].Timestamp-c.Clock(), 0), int64(2*time.Minute)))) // so that history is old enough to collect
+	c.Pace = randomConfig(c.config.Seed).Pace
+	c.disturb(func() bool { return !s.calm })
+	c.knock(func() bool { return !s.calm }, &s.closed)
+	persist := func(command func(*restore.Standby) error) *restore.Standby {
+		for began := c.now; c.err == nil; s.calm = s.calm || c.now > began+time.Minute {
+			standby := c.standby(place, s.send)
+			if err := command(standby); err == nil {
+				return standby
+			} else if !errors.Is(err, errInterrupted) || c.now > began+giveUpAfter {
+				c.Failf("the standby's command failed: %w\n%s", err, c.Status())
+			}
+		}
+		return nil
+	}
+	persist(func(standby *restore.Standby) error { return beginStandby(standby, place) })
+	s.depth, s.closed = 0, true
+	for last := place.names[c.rnd.IntN(len(place.names))].Timestamp; c.err == nil && place.until < last; {
+		s.round()
+	}
+	if c.chance(0.3) { // whatever has been interrupted can be finished
+		s.depth = 1
+		persist(func(standby *restore.Standby) (err error) {
+			err = standby.Read(ctx)
+			for tries := 0; err == nil && standby.Record.Through < place.latest(); tries++ {
+				if _, err = standby.Step(ctx, tries%2 == 1); err != nil && !errors.Is(err, errInterrupted) && tries < 4 {
+					err = nil
+				}
+			}
+			return err
+		})
+	} else { // the last round has sent some of its loads
+		loads := c.rnd.IntN(4)
+		command := c.standby(place, func(ctx context.Context, request *seampb.Request) (*seampb.Response, error) {
+			if request.Write != nil {
+				if loads--; loads < 0 {
+					return nil, errInterrupted
+				}
+			}
+			return s.send(ctx, request)
+		})
+		if place.grow(); command.Read(ctx) == nil {
+			_, _ = command.Step(ctx, false)
+		}
+	}
+	opened := persist(func(standby *restore.Standby) error {
+		if err := standby.Read(ctx); err != nil {
+			return err
+		}
+		return standby.Open(ctx)
+	})
+	if s.calm = true; opened == nil {
+		return
+	}
+	c.endFaults()
+	c.Settle()
+	if c.counts.note(openedStandbys); opened.Record.Aim > opened.Record.Through {
+		c.counts.note(rewoundStandbys)
+	}
+	c.requireImage(place.Bucket, opened.Record.Through)
+	c.Settle()
+}
+
+// latest returns the last time that a restore could reach.
+func (p *growingPlace) latest() int64 {
+	t, err := backup.ReadTimeline(context.Background(), p)
+	if err != nil {
+		return math.MinInt64
+	}
+	return t.Latest().Timestamp
+}
+
+// requireImage compares the keys, and the records of request IDs that either still remembers.
+func (c *Cluster) requireImage(b backup.Bucket, at int64) {
+	want, err := imageIn(b, at)
+	if err != nil {
+		c.Failf("%w", err)
+		return
+	}
+	items := map[string]*seampb.Item{}
+	for _, item := range want.items {
+		items[string(item.Key)] = item
+	}
+	c.requireItems(items)
+	got, forgotten := map[string]int64{}, int64(0)
+	read := &seampb.Read{Mode: seampb.Read_AT, Shape: seampb.Read_CHANGES, Confirmed: true, Changes: &seampb.ChangesQuery{Records: true}}
+	for read.Timestamp = c.unjudged(mutate("\xff", &seampb.Mutation{Kind: seampb.Mutation_DELETE}), progressLimit, nil).Wait().Timestamp; read != nil && c.err == nil; {
+		response := c.unjudged(&seampb.Request{Read: read.CloneVT()}, progressLimit, nil).Wait()
+		if response.Error != nil {
+			c.Failf("the records cannot be read: %s", response.Error.Message)
+			return
+		}
+		for _, r := range response.Changes.Records {
+			if r.Committed != 0 {
+				got[fmt.Sprintf("%s %x", r.Key, r.Id)] = r.Committed
+			}
+		}
+		forgotten, read = max(forgotten, response.Changes.RequestThreshold), read.NextPage(response.Changes)
+	}
+	for _, records := range []map[string]int64{got, want.records} {
+		maps.DeleteFunc(records, func(_ string, committed int64) bool { return committed <= forgotten })
+	}
+	if !maps.Equal(got, want.records) {
+		c.Failf("as of %d the cluster has the records %v, and the files have %v", at, got, want.records)
+	}
+}
+
+func mutate(key string, m *seampb.Mutation) *seampb.Request {
+	return &seampb.Request{Write: &seampb.Write{Key: []byte(key), Mutation: m}}
+}

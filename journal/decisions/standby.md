@@ -1,0 +1,41 @@
+# A standby cluster
+
+## The problem
+
+If most zones are lost, the only way back was a restore, at an estimated seven hours for 1 TB a node. A standby must apply a following backup within seconds, and open within a minute.
+The hard part is the opening. A round of changes goes to many ranges and is not atomic, and a busy standby is in the middle of one for much of the time. The disaster that calls for it may take the place too.
+
+## How a round becomes whole
+
+Only the last option was built. The others were argued.
+
+| option | why not |
+| --- | --- |
+| Finish the round when opening. | It needs the place and the identity just when they may be lost. The standby would then have half of some transactions for good. |
+| Stage each round in the ranges, and then apply it. | Every key is written twice. |
+| Spool the files on the standby's disks. | That is a second way to replicate data. |
+| Move every range's own time after each round. | It logs an entry in every range every two seconds, however idle. |
+| **Load versions over the old ones, keep one record, and go back when opening.** | It needs the engine to delete a key's newest version, which nothing else does. |
+
+Going back reads only the blocks with later entries, by the filter that backups use. It runs in one entry of each range's log, so its worker does nothing else meanwhile. A round is therefore limited to 128 MiB, unless one manifest is larger or it brings the whole state.
+
+## What each guard is for
+
+Each has a mutant under R78.
+
+- **The aim.** A round loads only each key's newest change. If two commands chose different ends, the later one's version would shut out the earlier one's, and going back would then pass over a change. So the end is in the record before the first load, and only rises.
+- **The GC threshold.** A restore sets it to the present when loading begins. A standby's starts at the backup's time, and follows the record. A cluster that has already collected past that time is refused.
+- **Late loads.** A load may arrive again after its key's deletion has been collected, so versions from beneath the threshold are ignored.
+- **The floor.** After a gap, the standby is compared with a full backup, and each load deletes the keys that it lacks. That leaves no deletion for a key that was never there, so a late load of the abandoned round could add one. Each range first logs that it takes no earlier round.
+- **Vacant ranges.** A collection notes when all of a range will be garbage, and the range is then cleared unread. Going back can undo the deletions that made it so.
+
+Request IDs are forgotten by the other cluster's thresholds, and not by the standby's clock. Those too are in the record, so that no range needs an entry for them in each round.
+
+## The command drives
+
+The nodes could follow by themselves, as they back up. But they would have to store the identity of an encrypted place, and the owners and takeovers of backup jobs would be needed once more.
+The command has no state, so any number may run, and an alert fires if none does.
+
+## The old cluster
+
+Nothing fences it. A mark in the place could stop its backup, but not its writes. To stop those, it would have to hold a lease from the place, and would then fail whenever the place did.
