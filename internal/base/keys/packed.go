@@ -3,6 +3,7 @@ package keys
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 )
 
 // packedKeys is a sorted list of keys.
@@ -59,25 +60,37 @@ func (p *packedKeys) at(i int) []byte { return p.bytes[p.offsets[i]:p.offsets[i+
 // floor finds the last key that is at most key, or before it if strict. The
 // first key must be one.
 func (p *packedKeys) floor(key []byte, strict bool) int {
-	lo, hi := 0, len(p.heads)
-	switch bytes.Compare(key[:min(len(key), len(p.common))], p.common) {
-	case -1:
-		return lo
-	case 1:
-		return hi - 1
-	}
-	for sought := Head(key[len(p.common):]); hi-lo > 1; {
-		mid := (lo + hi) / 2
-		before := p.heads[mid] < sought
-		if p.heads[mid] == sought {
-			order := bytes.Compare(p.at(mid), key)
-			before = order < 0 || order == 0 && !strict
+	if !bytes.HasPrefix(key, p.common) {
+		if bytes.Compare(key, p.common) < 0 {
+			return 0
 		}
-		if before {
+		return len(p.heads) - 1
+	}
+	sought := Head(key[len(p.common):])
+	hi := lastAtMost(p.heads, sought)
+	if hi == 0 || p.heads[hi] != sought {
+		return hi
+	}
+	lo := 0
+	if sought > 0 {
+		lo = lastAtMost(p.heads, sought-1)
+	}
+	for lo < hi {
+		mid := (lo + hi + 1) / 2
+		if order := bytes.Compare(p.at(mid), key); order < 0 || order == 0 && !strict {
 			lo = mid
 		} else {
-			hi = mid
+			hi = mid - 1
 		}
 	}
 	return lo
+}
+
+// lastAtMost takes the first head to be one. It does not branch on the heads, since half of such branches would be mispredicted.
+func lastAtMost(heads []uint64, sought uint64) (i int) {
+	for n := len(heads); n > 1; n -= n / 2 {
+		_, above := bits.Sub64(sought, heads[i+n/2], 0)
+		i += n / 2 & int(above-1)
+	}
+	return i
 }

@@ -11,12 +11,27 @@ import "unsafe"
 // sliceBytes is how much of a slice is fetched. The processor foresees the rest by itself.
 const sliceBytes = 256
 
+// A Gap keeps the fields before it and after it on different cache lines. It belongs between what requests write
+// and what they only read, which other processors would otherwise have to fetch again after each write.
+type Gap [64]byte
+
 // Value fetches what p points to, unless it is nil.
 func Value[T any](p *T) {
 	if p != nil {
 		lines(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
 }
+
+// Between fetches the fields of one struct, from one through another.
+func Between[A, B any](first *A, last *B) {
+	lines(unsafe.Pointer(first), uintptr(unsafe.Pointer(last))+unsafe.Sizeof(*last)-uintptr(unsafe.Pointer(first)))
+}
+
+// Closure fetches the start of what a function has captured.
+func Closure[A, B any](f func(A, B)) { lines(*(*unsafe.Pointer)(unsafe.Pointer(&f)), 1) }
+
+// Behind fetches the start of what an interface holds.
+func Behind(v any) { lines((*[2]unsafe.Pointer)(unsafe.Pointer(&v))[1], 96) }
 
 // Slice fetches the start of a slice.
 func Slice[T any](s []T) {

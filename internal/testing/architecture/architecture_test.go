@@ -22,7 +22,7 @@ var layers = strings.Fields(`base api cluster txn storage kv net membership clie
 	testing cmd deploy scripts bench examples`)
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepage base/prefetch base/keys base/memory api/seampb txn/cell txn/steps txn/recovery kv/arena client/retry client/idle client/scan client/feed
+var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepage base/prefetch base/protofield base/spare base/keys base/memory api/seampb txn/cell txn/steps txn/recovery kv/arena client/retry client/idle client/scan client/feed
 	txn/plan client/witness base/settings kv/wire cluster/quorum cluster/directory cluster/placement kv/peers kv/system ops/health
 	membership/inquiry txn/coordinator storage/pagecache storage/logparity storage/enginefs storage/offheap storage/pointread
 	storage/valuefile storage/buffer storage/mvcc txn/locks kv/eval kv/snapshot/staging storage/raftlog kv/storeenv kv/rangestate kv/legacy/internal/oldpb
@@ -33,7 +33,7 @@ var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepa
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":          "api/seampb client net/certs cluster/directory net/frame base/hedge base/keys base/prefetch client/retry client/scan client/feed client/idle base/sleep net/socket txn/plan client/witness txn/cell",
+	"client":          "api/seampb client net/certs cluster/directory net/frame base/hedge base/keys base/prefetch base/protofield base/spare client/retry client/scan client/feed client/idle base/sleep net/socket txn/plan client/witness txn/cell",
 	"serve/etcdapi":   "api/seampb client net/certs base/keys base/memory net/rpc base/sleep txn/cell",
 	"serve/publicapi": "api/apipb api/seampb client serve/meter txn/cell net/certs base/keys base/memory net/rpc base/sleep",
 	"api/apipb":       "",
