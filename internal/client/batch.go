@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
@@ -12,9 +13,10 @@ import (
 // many at once. The operations remain independent. A Batch is for one goroutine at a time.
 type Batch struct {
 	c *Client
-	// kept have yet to be attempted. next is for the next operation.
-	kept []*call
-	next *call
+	// kept have yet to be counted and attempted. spare is for the next operations.
+	kept    []*call
+	spare   []*call
+	started int // since the last Flush
 	// reqs and calls are for the local node.
 	reqs  []*seampb.Request
 	calls batchCalls
@@ -31,12 +33,13 @@ func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
 		done(Result{}, err)
 		return
 	}
-	k := b.next
-	if b.next = b.c.takeCall(); k == nil {
-		k = b.c.takeCall()
+	k := b.takeCall().begin(b.c, ctx)
+	op.fill(k)
+	if k.done, k.batch = done, b; k.covering || op.write.requestID != "" { // the age of a write dates its ID, however late the Flush is (R32)
+		k.stamp(b.c.mono())
 	}
-	op.fill(k.begin(b.c, ctx))
-	if k.done, k.batch = done, b; !k.admit() {
+	if k.covering { // it waits for a round of marks instead
+		k.admit()
 		return
 	}
 	if b.kept = append(b.kept, k); len(b.kept) == prefetch.Group {
@@ -44,8 +47,25 @@ func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
 	}
 }
 
+// takeCall fetches the next call meanwhile, since that last ended on another processor.
+func (b *Batch) takeCall() *call {
+	if len(b.spare) < 2 {
+		b.spare = b.c.spareCalls.Take(b.spare, max(2, min(b.started, prefetch.Group)))
+	}
+	last := len(b.spare) - 1
+	k := b.spare[last]
+	if next := b.spare[last-1]; next != nil { // or the compiler would find that out by a load, and wait for it
+		prefetch.Between(&next.mu, &next.callState)
+	}
+	b.spare[last], b.spare, b.started = nil, b.spare[:last], b.started+1
+	return k
+}
+
 // attemptKept finds the routes of several calls together, so that their waits for memory overlap.
 func (b *Batch) attemptKept() {
+	if len(b.kept) == 0 {
+		return
+	}
 	var keys [prefetch.Group][]byte
 	var found [prefetch.Group]*seampb.Route
 	for i, k := range b.kept {
@@ -56,11 +76,14 @@ func (b *Batch) attemptKept() {
 	for depth := range 4 {
 		for i, route := range routes {
 			switch {
+			case route == nil:
 			case depth == 0:
-				prefetch.Value(route)
-			case route == nil || b.kept[i].req.Write != nil:
+				prefetch.Between(&route.Range, &route.Leader)
+			case b.kept[i].req.Write != nil:
 			case depth == 1:
-				prefetch.Value(route.Range)
+				if d := route.Range; d != nil { // or the compiler would find that out by a load, and wait for it
+					prefetch.Between(&d.Id, &d.Members)
+				}
 			case depth == 2:
 				prefetch.Slice(route.Range.Members)
 			default:
@@ -70,15 +93,24 @@ func (b *Batch) attemptKept() {
 			}
 		}
 	}
-	for _, k := range b.kept {
-		b.attempt(k)
+	now, before := b.c.mono(), b.c.pending.Add(int64(len(b.kept)))-int64(len(b.kept))
+	for i, k := range b.kept {
+		if k.asked == 0 {
+			k.stamp(now)
+		}
+		if k.admitAs(before + int64(i) + 1) {
+			if k.routed = k.target.addr == ""; k.routed {
+				k.route = routes[i]
+			}
+			b.attempt(k, now)
+		}
 	}
 	clear(b.kept)
 	b.kept = b.kept[:0]
 }
 
-func (b *Batch) attempt(k *call) {
-	if local := k.attemptRemote(b); local != nil {
+func (b *Batch) attempt(k *call, now time.Duration) {
+	if local := k.attemptRemote(b, now); local != nil {
 		local.Tag = uint64(len(b.calls))
 		b.reqs, b.calls = append(b.reqs, local), append(b.calls, k)
 	}
@@ -87,10 +119,9 @@ func (b *Batch) attempt(k *call) {
 // Flush sends what has been kept.
 func (b *Batch) Flush() {
 	b.attemptKept()
-	if b.next != nil {
-		b.c.spareCalls.Put(b.next)
-		b.next = nil
-	}
+	b.c.spareCalls.Put(b.spare...)
+	clear(b.spare)
+	b.spare, b.started = b.spare[:0], 0
 	for _, cn := range b.conns {
 		cn.flushNow()
 	}

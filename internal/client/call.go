@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/spare"
 	"github.com/seamkv/seam/internal/client/retry"
 )
 
@@ -23,9 +23,22 @@ import (
 // slices and of retry.
 type call struct {
 	mu   sync.Mutex
-	wake chan struct{} // tells a blocked caller that resp and err are set
+	wake chan struct{} // tells a blocked caller that its outcome is set
 	callState
 	writeRoom
+	outcome
+	spare.Bundle[call]
+}
+
+// A call whose request has more than smallRequest bytes is wiped as it ends, so that it does not keep them.
+// Others may be left for their next taker to wipe, who must fetch them anyway.
+const smallRequest = 1 << 10
+
+// An outcome is what a blocked caller is given.
+type outcome struct {
+	resp   *seampb.Response
+	result Result
+	err    error
 }
 
 // writeRoom is what only a write's request points into. A read leaves it alone, and so out of the cache.
@@ -39,33 +52,38 @@ type writeRoom struct {
 }
 
 type callState struct {
-	c     *Client
+	// These, through astray, are all that a plain answer to an Op uses. It comes on another processor, which must fetch them.
+
+	c    *Client
+	done func(Result, error) // nil if a caller is blocked
+	// key and branches are an Op's.
+	key      []byte
+	branches int
+	sent     time.Duration
+	// retryTime is nil unless the call is one of several that share a timeout.
+	retryTime *atomic.Int64
+	// isOp is set if the caller takes a result in place of a response.
+	isOp, mustExist, finished bool
+	large                     bool // its request is too large to stay referred to once it has ended
+	scout                     bool // others wait in route's stall for this attempt's result
+	astray                    bool // only a leader can serve the attempt, and the route names another or none
+
 	ctx   context.Context
 	began time.Duration
 	// asked is earlier than began for a call that is a later part of what its caller asked for.
 	asked time.Duration
-	// retryTime is nil unless the call is one of several that share a timeout.
-	retryTime *atomic.Int64
 	// excused is the time that does not count towards Config.Timeout.
 	excused atomic.Int64
 
-	done func(Result, error) // nil if a caller is blocked
 	// step takes the place of done for a transaction, or for a step of one.
 	step func(*seampb.Response, error)
 	// heard has the incarnations that the step names, if it names any.
 	heard map[uint64]uint64
-	resp  *seampb.Response
-	err   error
-	// isOp is set if the caller takes result in place of resp.
-	isOp   bool
-	result Result
 
 	// req points into the fields after it, which saves allocating them.
 	req         seampb.Request
 	read        seampb.Read
 	incarnation uint64
-	branches    int
-	mustExist   bool
 	target      target
 	// covering is set for a read that must be no earlier than the stores' high-water marks.
 	// uncovered is set once a round has failed to bring enough of them.
@@ -77,24 +95,22 @@ type callState struct {
 	// batch is the one that started it, if any.
 	batch *Batch
 
-	finished bool
 	inFlight bool
 	remote   bool // the last attempt went by a connection
+	routed   bool // its batch has just found route
+	detour   bool // the attempt went past a shunned leader, to ask if it still leads
 	retry    retry.State
 
 	route    *seampb.Route // by which the last attempt was sent
 	store    uint64        // to which it went, if by the route
-	sent     time.Duration
-	size     int    // of the request, if it went by a connection
-	spin     uint32 // random: the replica to begin with
-	turn     int    // failures since route was news
+	size     int           // of the request, if it went by a connection
+	spin     uint32        // random: the replica to begin with
+	turn     int           // failures since route was news
 	failures int
 	refusals int // failures for overload
 	overdue  int // attempts that a node left unanswered for too long
 	last     *seampb.Error
 	inquiry  *inquiry // once a witness has been asked
-	detour   bool     // the attempt went past a shunned leader, to ask if it still leads
-	scout    bool     // others wait in route's stall for this attempt's result
 
 	// coordinator is where a transaction was last sent. forwarded is set if it is another client's, and redated once it has been called too old.
 	coordinator        *node
@@ -113,32 +129,40 @@ type callState struct {
 	original place    // if the call is a hedge
 }
 
-func (c *Client) takeCall() *call {
-	k, ok := c.spareCalls.Get().(*call)
-	if !ok {
-		return &call{wake: make(chan struct{}, 1)}
-	}
-	prefetch.Value(&k.mu) // it last ended on another processor
-	prefetch.Value(&k.callState)
+func (c *Client) newCall(ctx context.Context) *call {
+	k := c.spareCalls.One().begin(c, ctx)
+	k.stamp(c.mono())
 	return k
 }
 
-func (c *Client) newCall(ctx context.Context) *call { return c.takeCall().begin(c, ctx) }
-
+// begin takes a spare call. It is followed by stamp.
 func (k *call) begin(c *Client, ctx context.Context) *call {
-	k.c, k.ctx, k.began, k.spin = c, ctx, c.mono(), rand.Uint32()
-	k.asked, k.req.Admin = k.began, isAdmin(ctx)
+	if k.wake == nil {
+		k.wake = make(chan struct{}, 1)
+	} else if k.c != nil {
+		k.wipe()
+	}
+	k.c, k.ctx, k.spin, k.req.Admin = c, ctx, rand.Uint32(), isAdmin(ctx)
 	k.inheritRetries()
 	return k
 }
 
+func (k *call) stamp(now time.Duration) { k.asked, k.began = now, k.began+now }
+
 func (k *call) recycle() {
+	c := k.c
+	if k.done == nil {
+		k.outcome = outcome{}
+	}
+	k.wipe()
+	c.spareCalls.Put(k)
+}
+
+func (k *call) wipe() {
 	if k.req.Read == nil {
 		k.writeRoom = writeRoom{}
 	}
-	c := k.c
 	k.callState = callState{}
-	c.spareCalls.Put(k)
 }
 
 func (k *call) setRead(key []byte, shape seampb.Read_Shape, o readOptions) {
@@ -167,7 +191,12 @@ var errTooManyPending = fmt.Errorf("%w: too many requests are pending in this cl
 
 // admit counts the call as pending. It returns false if the call has ended, or has another owner.
 func (k *call) admit() bool {
-	if k.c.pending.Add(1) > int64(k.c.config.MaxPending) && k.req.Write.GetStep() == nil && k.req.Ticket == nil { // transactions that queue must leave room for their steps
+	return k.admitAs(k.c.pending.Add(1))
+}
+
+// admitAs is admit for a call that has been counted, and made so many pending.
+func (k *call) admitAs(pending int64) bool {
+	if pending > int64(k.c.config.MaxPending) && k.req.Write.GetStep() == nil && k.req.Ticket == nil { // transactions that queue must leave room for their steps
 		k.finish(nil, errTooManyPending)
 		return false
 	}
@@ -236,17 +265,9 @@ func (k *call) finish(resp *seampb.Response, err error) {
 		k.finishHedge(resp)
 		return
 	}
-	k.mu.Lock()
-	abandoned := k.finished
-	k.finished = true
-	k.mu.Unlock()
-	if resp != nil {
-		k.learnFromSuccess()
-	}
-	if abandoned {
+	if !k.end(resp != nil) {
 		return
 	}
-	k.bequeathRetries(resp != nil)
 	if resp.GetChanged() && k.insists {
 		resp, err = nil, ErrProvisional
 	}
@@ -273,12 +294,27 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	}
 	done := k.done
 	if done == nil {
-		k.resp, k.result, k.err = resp, result, err
+		k.outcome = outcome{resp, result, err}
 		k.wake <- struct{}{}
 		return
 	}
 	k.recycle()
 	done(result, err)
+}
+
+// end reports false if the caller has abandoned the call.
+func (k *call) end(answered bool) bool {
+	k.mu.Lock()
+	abandoned := k.finished
+	k.finished = true
+	k.mu.Unlock()
+	if answered {
+		k.learnFromSuccess()
+	}
+	if !abandoned {
+		k.bequeathRetries(answered)
+	}
+	return !abandoned
 }
 
 // deadline returns when the call runs out of time.
@@ -333,16 +369,16 @@ func (k *call) giveUp(reason error) error {
 func (k *call) attempt() {
 	if k.room != nil && k.mustStandAside() {
 		go k.standAside()
-	} else if local := k.attemptRemote(nil); local != nil {
+	} else if local := k.attemptRemote(nil, k.c.mono()); local != nil {
 		k.c.config.Local.Submit([]*seampb.Request{local}, k)
 	}
 }
 
 // attemptRemote is attempt, except that it returns a request for the local node.
 // A sender, if there is one, is left to write any other.
-func (k *call) attemptRemote(sender *Batch) *seampb.Request {
+func (k *call) attemptRemote(sender *Batch, now time.Duration) *seampb.Request {
 	k.mu.Lock()
-	local, failure, err := k.send(sender)
+	local, failure, err := k.send(sender, now)
 	k.mu.Unlock()
 	switch {
 	case err != nil:
@@ -356,11 +392,11 @@ func (k *call) attemptRemote(sender *Batch) *seampb.Request {
 // send runs under mu. It returns a request for the local node, the failure of
 // this attempt, the error that ends the call, or nothing if the call has a new
 // owner or is abandoned.
-func (k *call) send(sender *Batch) (local *seampb.Request, failure *seampb.Error, err error) {
+func (k *call) send(sender *Batch, now time.Duration) (local *seampb.Request, failure *seampb.Error, err error) {
 	if k.finished {
 		return nil, nil, nil
 	}
-	k.sent = k.c.mono()
+	k.sent = now
 	if reason := k.expired(k.sent); reason != nil {
 		return nil, nil, k.giveUp(reason)
 	}
@@ -369,13 +405,13 @@ func (k *call) send(sender *Batch) (local *seampb.Request, failure *seampb.Error
 		return nil, failure, nil
 	}
 	if w := k.req.Write; w != nil {
-		k.retry.Prepare(w, k.c.birth(), k.c.mono()-k.asked)
+		k.retry.Prepare(w, k.c.birthAt(now), now-k.asked)
 		k.incarnation = k.heard[k.store]
 	}
 	if k.req.Txn != nil {
 		k.prepareTxn()
 	}
-	k.inFlight, k.read.Witnessed = true, false
+	k.inFlight, k.read.Witnessed, k.astray = true, false, k.route != nil && k.store != k.route.Leader && k.onlyLeaderCan()
 	if k.remote = !n.local; n.local {
 		return k.localCopy(), nil, nil
 	}

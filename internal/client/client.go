@@ -15,6 +15,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/spare"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/net/socket"
 )
@@ -155,18 +157,18 @@ type Client struct {
 	candidates candidates
 	gathering  gathering
 	pieces     knownPieces
-	spareCalls sync.Pool
+	spareCalls spare.Pool[call, *call]
 	// feeds has each open one's follower as a key.
 	feeds sync.Map
 	// feedsHold is what their rounds have charged to accounts.
 	feedsHold atomic.Int64
 
 	// These change all the time, so they keep off the cache lines of the rest.
-	_       [64]byte
+	_       prefetch.Gap
 	clock   clock
-	_       [64]byte
+	_       prefetch.Gap
 	pending atomic.Int64
-	_       [64]byte
+	_       prefetch.Gap
 }
 
 // New returns a client. It connects on first use; see [Client.Connect]. Until it is

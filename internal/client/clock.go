@@ -59,19 +59,22 @@ func (c *Client) knowsTime() bool { return c.config.Local != nil || c.clock.offs
 
 // estimate is the cluster's clock. Unlike Now it follows a cluster whose
 // clocks are set back, or the ranges would refuse the writes that are born by it.
-func (c *Client) estimate() int64 {
+func (c *Client) estimate() int64 { return c.estimateAt(c.mono()) }
+
+// estimateAt is given a reading of mono that has just been made.
+func (c *Client) estimateAt(mono time.Duration) int64 {
 	if c.config.Local != nil {
 		return c.config.Local.Now()
 	}
 	if offset := c.clock.offset.Load(); offset != 0 {
-		return offset + int64(c.mono())
+		return offset + int64(mono)
 	}
 	return time.Now().UnixNano()
 }
 
-// birth is the time at which a write is born. If Now may have rounded this moment up, the write must commit after that too.
-func (c *Client) birth() int64 {
-	now := c.estimate()
+// birthAt is the time at which a write is born. If Now may have rounded this moment up, the write must commit after that too.
+func (c *Client) birthAt(mono time.Duration) int64 {
+	now := c.estimateAt(mono)
 	return max(now, min(seampb.Round(now), c.clock.floor.Load()))
 }
 

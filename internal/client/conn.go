@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
@@ -110,7 +109,7 @@ func (cn *conn) enqueue(k *call, sender *Batch) *seampb.Error {
 		return errQueueFull
 	}
 	cn.encode(requestsField, &k.req, size, sender)
-	k.size = size
+	k.size, k.large = size, size > smallRequest
 	cn.pending.put(k.req.Tag, k)
 	cn.watch.due = min(cn.watch.due, k.deadline())
 	window.owed++
@@ -192,7 +191,7 @@ func (cn *conn) handshake() error {
 		pong, roundTrip, err = link.greet(c.mono)
 	}
 	if err == nil {
-		err = cn.n.checkSeconded(cn.ctx, pong)
+		err = cn.n.checkSeconded(cn.ctx, &pong.ResponseBatch)
 	} else if c.config.TLS == nil && (errors.Is(err, errHungUp) || errors.Is(err, syscall.ECONNRESET)) {
 		err = errNoGreeting
 	} else if errors.Is(err, frame.ErrDamaged) || errors.Is(err, frame.ErrOversized) {
@@ -268,50 +267,34 @@ func (cn *conn) flush() {
 }
 
 func (cn *conn) read() error {
-	var calls []*call
 	var askers []*inquiry
-	for batch := new(seampb.ResponseBatch); ; {
-		err := cn.link.receive(batch)
+	for in := new(arrival); ; {
+		err := cn.link.receive(in)
 		if err != nil {
 			return err
 		}
 		cn.mu.Lock()
-		cn.heard(batch)
-		for _, resp := range batch.Responses {
-			k := cn.pending.take(resp.Tag)
-			if calls = append(calls, k); k != nil {
-				prefetch.Value(&k.mu)
-				prefetch.Value(&k.callState)
-			}
-			cn.windows.of(resp.Tag).answered(resp, cn.watch.roundTrip)
-			cn.timeAnswer(resp.Tag)
+		for i := range in.answers {
+			a := &in.answers[i]
+			a.meet(cn.pending.take(a.tag))
+			cn.windows.of(a.tag).answered(a.tag, a.failure(), cn.watch.roundTrip)
+			cn.timeAnswer(a.tag)
 		}
+		cn.heard(in)
 		released := cn.windows.release()
-		askers, err = cn.questions.answered(askers[:0], batch.Words, cn.n.c)
+		askers, err = cn.questions.answered(askers[:0], in.Words, cn.n.c)
 		cn.mu.Unlock()
 		cn.watch.delivering.Store(true)
 		for i, q := range askers {
-			q.heard(batch.Words[i])
+			q.heard(in.Words[i])
 		}
 		attemptAll(released)
-		deliver(calls, batch.Responses)
+		in.deliver(cn.n.c)
 		cn.watch.delivering.Store(false)
 		if err != nil {
 			return err
 		}
 		clear(askers)
-		clear(calls)
-		clear(batch.Responses)
-		calls = calls[:0]
-	}
-}
-
-// deliver gives calls their responses.
-func deliver(calls []*call, responses []*seampb.Response) {
-	for i, k := range calls {
-		if k != nil {
-			k.answered(responses[i])
-		}
 	}
 }
 

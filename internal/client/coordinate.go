@@ -45,7 +45,7 @@ func (c *Client) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(
 // GoStep is [Client.GoStep] for a step that may wait for Flush.
 func (b *Batch) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(*seampb.Response)) {
 	if k := b.c.newStep(req, heard, then); k.admit() {
-		b.attempt(k)
+		b.attempt(k, b.c.mono())
 	}
 }
 

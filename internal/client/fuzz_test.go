@@ -20,12 +20,22 @@ import (
 func FuzzLink(f *testing.F) {
 	batch, _ := (&seampb.ResponseBatch{Responses: []*seampb.Response{{Tag: 1, Item: &seampb.Item{Value: []byte("v")}}}, Now: 1}).MarshalVT()
 	f.Add(byte(frame.Batch), batch)
+	item := &seampb.Item{Value: []byte("v"), Modified: 2, Created: 1, Version: 300}
+	batch, _ = (&seampb.ResponseBatch{Responses: []*seampb.Response{
+		{Tag: 1 << 50, Timestamp: 3, Item: item, Skipped: 1, Total: -4, ByFollower: true}, {Item: &seampb.Item{}}, {},
+		{Item: item, Claim: &seampb.Claim{Term: 1}}, {Item: &seampb.Item{Key: []byte("k")}}, {Error: &seampb.Error{}}, {BelowFloor: true},
+	}}).MarshalVT()
+	f.Add(byte(frame.Batch), batch)
 	f.Add(byte(frame.Routes), []byte{})
 	f.Fuzz(func(t *testing.T, kind byte, data []byte) {
 		l := &link{socket: new(socket.Conn), in: bufio.NewReader(bytes.NewReader(frame.Kind(kind).Append(nil, frame.Bytes(data))))}
-		got, want := new(seampb.ResponseBatch), new(seampb.ResponseBatch)
-		if l.receive(got) != nil {
+		in, want := new(arrival), new(seampb.ResponseBatch)
+		if l.receive(in) != nil {
 			return
+		}
+		got := &in.ResponseBatch
+		for _, a := range in.answers {
+			got.Responses = append(got.Responses, a.response())
 		}
 		if frame.Kind(kind) != frame.Batch || want.UnmarshalVT(data) != nil || !proto.Equal(got, want) {
 			t.Errorf("a frame of kind %d gave %v, not %v", kind, got, want)

@@ -188,7 +188,7 @@ func (c *Client) attemptAll(calls []*call) {
 			b.submitLocal()
 		}
 		from = k.batch
-		b.attempt(k)
+		b.attempt(k, c.mono())
 	}
 	b.Flush()
 }

@@ -86,5 +86,5 @@ func (c *Client) ping(ctx context.Context, addr string) *seampb.ResponseBatch {
 	if err != nil {
 		return nil
 	}
-	return pong
+	return &pong.ResponseBatch
 }

@@ -234,7 +234,7 @@ func (op *Op) validateChain(chain *seampb.Mutation, kind *callKind) error {
 
 // fill makes the operation k's request.
 func (op *Op) fill(k *call) {
-	if k.isOp = true; op.isRead {
+	if k.isOp, k.key = true, op.key; op.isRead {
 		k.setRead(op.key, seampb.Read_GET, op.read)
 		return
 	}
@@ -268,7 +268,7 @@ func (k *call) resultOf(resp *seampb.Response, err error) (Result, error) {
 	}
 	r := Result{Timestamp: resp.Timestamp, Total: resp.Total, Skipped: int(resp.Skipped), ByFollower: resp.ByFollower}
 	if resp.Item != nil {
-		r.Item, r.Found = itemOf(k.req.Key(), resp.Item), true
+		r.Item, r.Found = itemOf(k.key, resp.Item), true
 	}
 	switch {
 	case resp.BelowFloor:

@@ -95,8 +95,8 @@ func (c *Client) hangUpIfDistrusted(ctx context.Context, conn *tls.Conn, verify 
 }
 
 // greet pings a link that nobody else has yet, and returns the answer and how long it took.
-func (l *link) greet(mono func() time.Duration) (*seampb.ResponseBatch, time.Duration, error) {
-	sent, pong := mono(), new(seampb.ResponseBatch)
+func (l *link) greet(mono func() time.Duration) (*arrival, time.Duration, error) {
+	sent, pong := mono(), new(arrival)
 	l.send(nil)
 	err := l.receive(pong)
 	return pong, mono() - sent, err
@@ -144,7 +144,7 @@ func (l *link) askRoutes(lifetime context.Context, req *seampb.RoutesRequest, an
 }
 
 // receive puts the next batch in the place of the last.
-func (l *link) receive(batch *seampb.ResponseBatch) error {
+func (l *link) receive(batch *arrival) error {
 	var spare frame.Spare // nothing that is decoded refers to it
 	defer spare.Release()
 	for {
@@ -157,7 +157,7 @@ func (l *link) receive(batch *seampb.ResponseBatch) error {
 		l.framed.Store(l.socket.Received())
 		switch kind, data := frame.Cut(body); kind {
 		case frame.Batch:
-			return decodeBatch(batch, data)
+			return batch.decode(data)
 		case frame.Routes:
 			if err := l.takeRoutes(data); err != nil {
 				return err

@@ -17,13 +17,16 @@ var (
 // failure that brings no newer route moves the call on to another replica.
 func (k *call) pick() (*node, *seampb.Error) {
 	c := k.c
-	if k.fallback = (fallback{}); k.target.addr != "" {
+	if k.fallback, k.astray = (fallback{}), false; k.target.addr != "" {
 		return c.nodes.at(k.target.addr), nil
 	} else if k.req.Txn != nil {
 		return k.pickCoordinator()
 	}
 	key := k.req.Key()
-	if k.route = c.routes.Lookup(key); k.route == nil {
+	if !k.routed {
+		k.route = c.routes.Lookup(key)
+	}
+	if k.routed = false; k.route == nil {
 		c.searchSoon(key)
 		return nil, c.stranded(errNoRoute)
 	}
@@ -94,11 +97,14 @@ func (k *call) isFollowerGet() bool {
 	return !k.target.leader && k.req.Read != nil && k.req.Read.Shape == seampb.Read_GET
 }
 
+func (k *call) onlyLeaderCan() bool {
+	read := k.req.Read // not every step of a scan is confirmed by a majority
+	return k.req.Write != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil
+}
+
 // learnFromSuccess draws the conclusions from an attempt that was served.
 func (k *call) learnFromSuccess() {
-	read := k.req.Read // not every step of a scan is confirmed by a majority
-	onlyLeaderCan := k.req.Write != nil || read != nil && read.Mode == seampb.Read_CURRENT && read.Fix == nil
-	if onlyLeaderCan && k.route != nil && k.store != k.route.Leader {
+	if k.astray {
 		// It found the leader by luck, so no redirect told of it. That store had a
 		// quorum after the route was known, and so a later term than another leader.
 		route := &seampb.Route{Range: k.route.Range, Leader: k.store, Term: k.route.Term}

@@ -3,8 +3,6 @@ package client
 import (
 	"testing"
 	"time"
-
-	"github.com/seamkv/seam/api/seampb"
 )
 
 // Every kind has a backlog. The node answers all the reads that it owes in 4 ms, and the writes in 400.
@@ -20,7 +18,7 @@ func TestQuickReadsLeaveHeldWritesTheirShare(t *testing.T) {
 				owed = 4000 / readsPerRound
 			}
 			for range owed {
-				ws.answered(&seampb.Response{Tag: kind}, 0)
+				ws.answered(kind, nil, 0)
 				answers[kind]++
 			}
 		}

@@ -80,10 +80,10 @@ func (w *watch) expect() {
 }
 
 // heard runs under mu, and takes in what a batch says besides its responses.
-func (cn *conn) heard(batch *seampb.ResponseBatch) {
+func (cn *conn) heard(batch *arrival) {
 	w, asked := &cn.watch, longAgo
-	if n := len(batch.Responses); n > 0 {
-		if k := cn.pending.get(batch.Responses[n-1].Tag); k != nil {
+	if n := len(batch.answers); n > 0 {
+		if k := batch.answers[n-1].k; k != nil {
 			asked, w.roundTrip = k.sent, min(w.roundTrip, cn.n.c.mono()-k.sent)
 		}
 	}
@@ -99,9 +99,8 @@ func (cn *conn) heard(batch *seampb.ResponseBatch) {
 	if cn.n.shunned.Load() != batch.Avoid {
 		cn.n.shunned.Store(batch.Avoid)
 	}
-	for i := 0; batch.Avoid && w.led < stillLeading && i < len(batch.Responses); i++ {
-		resp := batch.Responses[i]
-		if k := cn.pending.get(resp.Tag); k != nil && k.target.leader && resp.Error == nil {
+	for i := 0; batch.Avoid && w.led < stillLeading && i < len(batch.answers); i++ {
+		if a := &batch.answers[i]; a.k != nil && a.k.target.leader && a.failure() == nil {
 			w.led++
 		}
 	}

@@ -111,12 +111,12 @@ func (ws *windows) yielding() int {
 	return leastYielding
 }
 
-// answered takes a response. A refusal for overload is quick, but is no reason to
+// answered takes the tag and the error of a response. A refusal for overload is quick, but is no reason to
 // send more.
-func (ws *windows) answered(resp *seampb.Response, roundTrip time.Duration) {
-	kind, worth := resp.Tag%(1<<shareShift)%kinds, 2*roundTrip
+func (ws *windows) answered(tag uint64, failure *seampb.Error, roundTrip time.Duration) {
+	kind, worth := tag%(1<<shareShift)%kinds, 2*roundTrip
 	w := &ws[kind]
-	if w.owed = max(w.owed-1, 0); resp.Error.GetCode() == seampb.Error_OVERLOADED {
+	if w.owed = max(w.owed-1, 0); failure.GetCode() == seampb.Error_OVERLOADED {
 		return
 	}
 	if w.served++; !ws.yields(kind) {
@@ -129,6 +129,9 @@ func (ws *windows) answered(resp *seampb.Response, roundTrip time.Duration) {
 func (ws *windows) release() (calls []*call) {
 	for i := range ws {
 		w := &ws[i]
+		if len(w.held) == 0 {
+			continue
+		}
 		rest := len(w.held) - min(max(ws.room(uint64(i)), 0), len(w.held))
 		calls = append(calls, w.held[rest:]...)
 		clear(w.held[rest:])
@@ -189,45 +192,62 @@ const shareShift = seampb.ShareShift
 
 // shares gives each caller of a client in a node the windows that a client of its own would have.
 // So calls that wait, however many and however new, hold back only their own caller's.
-type shares map[uint16]*windows
+type shares struct {
+	// Any other client has only the first.
+	first windows
+	rest  map[uint16]*windows
+}
 
 // of returns the windows of a call with that tag.
 func (s *shares) of(tag uint64) *windows {
 	share := uint16(tag >> shareShift)
-	if *s == nil {
-		*s = shares{}
+	if share == 0 {
+		return &s.first
+	} else if s.rest == nil {
+		s.rest = map[uint16]*windows{}
 	}
-	ws := (*s)[share]
+	ws := s.rest[share]
 	if ws == nil {
 		ws = new(windows)
-		(*s)[share] = ws
+		s.rest[share] = ws
 	}
 	return ws
 }
 
-func (s shares) release() (calls []*call) {
-	for _, ws := range s {
+func (s *shares) all(yield func(*windows) bool) {
+	if !yield(&s.first) {
+		return
+	}
+	for _, ws := range s.rest {
+		if !yield(ws) {
+			return
+		}
+	}
+}
+
+func (s *shares) release() (calls []*call) {
+	for ws := range s.all {
 		calls = append(calls, ws.release()...)
 	}
 	return calls
 }
 
-func (s shares) age(now, passed time.Duration) (refused []*call) {
-	for _, ws := range s {
+func (s *shares) age(now, passed time.Duration) (refused []*call) {
+	for ws := range s.all {
 		refused = append(refused, ws.age(now, passed)...)
 	}
 	return refused
 }
 
-func (s shares) letGo(kind uint64) {
-	for _, ws := range s {
+func (s *shares) letGo(kind uint64) {
+	for ws := range s.all {
 		ws[kind].letGo()
 	}
 }
 
-func (s shares) reset() {
+func (s *shares) reset() {
 	for kind := range uint64(kinds) {
 		s.letGo(kind)
 	}
-	clear(s)
+	*s = shares{}
 }
