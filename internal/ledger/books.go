@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/ledger/oracle"
 )
 
 // mostSpare bounds the ops that a lane keeps after a stall.
@@ -21,11 +22,11 @@ type books struct {
 	spare   []*op
 	entered []outcome
 
-	_       [64]byte
+	_       prefetch.Gap
 	inboxMu sync.Mutex
 	inbox   []outcome
 	noted   chan struct{} // has a token once the inbox has had a note
-	_       [64]byte
+	_       prefetch.Gap
 }
 
 // An outcome is how a request ended.
@@ -39,22 +40,43 @@ type outcome struct {
 	failed, counted bool // counted: it succeeded before the run's end
 }
 
-// newOp returns the op that ended last, which may still be in a cache.
-func (l *lane) newOp() *op {
+// next returns a chosen request. They are chosen several at a time, so that their waits for memory overlap.
+func (l *lane) next() *op {
+	if l.used == len(l.chosen) {
+		l.chooseGroup()
+	}
+	l.used++
+	return l.chosen[l.used-1]
+}
+
+func (l *lane) chooseGroup() {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	last := len(l.spare) - 1
-	if last < 0 {
+	rest := max(len(l.spare)-prefetch.Group, 0) // those that ended last may still be in a cache
+	l.chosen, l.spare, l.used = append(l.chosen[:0], l.spare[rest:]...), l.spare[:rest], 0
+	l.mu.Unlock()
+	for len(l.chosen) < prefetch.Group {
 		o := new(op)
-		o.lane, o.ended = l, o.judge
-		return o
+		o.lane, o.ended, o.answered = l, o.judge, o.answer
+		l.chosen = append(l.chosen, o)
 	}
-	o := l.spare[last]
-	if l.spare = l.spare[:last]; last > 0 {
-		prefetch.Value(&l.spare[last-1].flight)
+	for _, o := range l.chosen {
+		if o != nil { // or the compiler would find that out by a load, and wait for it
+			prefetch.Value(&o.flight)
+		}
 	}
-	o.Request, o.progress = Request{answered: o.answered}, progress{}
-	return o
+	for _, o := range l.chosen {
+		o.Request, o.progress = Request{answered: o.answered}, progress{}
+		for o.draws = 1; !l.choose(o); o.draws++ {
+		}
+		if l.oracle.Prefetch(o.key, oracle.Hint{}); o.class == write && o.Kind != Add {
+			prefetch.Between(&o.valueText, &o.expectText)
+		}
+	}
+	for _, o := range l.chosen {
+		if o.class != followerRead {
+			l.oracle.Prefetch(o.key, l.oracle.Hint(o.key))
+		}
+	}
 }
 
 // admit counts a request as in flight until finish, even if it must not be sent.

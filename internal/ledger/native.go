@@ -60,17 +60,25 @@ func (b *batches) Send(req *Request, done func(Result)) {
 	default:
 		op = client.OpCompareAndSwap(req.Key, req.Expect, req.Value, client.WithPrevious(), id)
 	}
-	if req.done = done; req.answered == nil {
-		req.answered = req.translate
+	answered := req.answered
+	if answered == nil {
+		answered = func(r client.Result, err error) { done(resultOf(&r, err)) }
 	}
 	if b.next++; b.next == len(b.each) {
 		b.next = 0
 	}
-	b.each[b.next].Go(context.Background(), op, req.answered)
+	b.each[b.next].Go(context.Background(), op, answered)
 }
 
-func (req *Request) translate(r client.Result, err error) {
-	prefetch.Value(req)
+// answer is the op's Request.answered.
+func (o *op) answer(r client.Result, err error) {
+	if o != nil { // or the compiler would find that out by a load, and wait for it
+		prefetch.Value(&o.flight)
+	}
+	o.judge(resultOf(&r, err))
+}
+
+func resultOf(r *client.Result, err error) Result {
 	res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}, Source: Leader}
 	if r.ByFollower {
 		res.Source = Follower
@@ -78,7 +86,7 @@ func (req *Request) translate(r client.Result, err error) {
 	if res.Refused = errors.Is(err, client.ErrConditionFailed); !res.Refused {
 		res.Err, res.Unknown = err, errors.Is(err, client.ErrUnknownOutcome)
 	}
-	req.done(res)
+	return res
 }
 
 // Scan implements Store.

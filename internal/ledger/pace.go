@@ -41,6 +41,8 @@ type lane struct {
 	limit     int // of the requests in flight, in a closed loop
 	sender    Sender
 	unflushed int
+	chosen    []*op // of which some have been used
+	used      int
 	books
 }
 
@@ -135,15 +137,16 @@ func (r *run) newLanes() []*lane {
 func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 	alarm := sleep.NewAlarm()
 	defer alarm.Close()
-	o, now, woke := l.newOp(), start, start
+	now, woke := start, start
 	for next := float64(start); ; {
-		if next += l.rand.ExpFloat64() / l.rate * float64(time.Second); next >= float64(l.end) {
+		o := l.next()
+		for range o.draws {
+			next += l.rand.ExpFloat64() / l.rate * float64(time.Second)
+		}
+		if next >= float64(l.end) {
 			l.flush()
 			sleep.For(ctx, l.end-l.now())
 			return
-		}
-		if !l.choose(o) {
-			continue
 		}
 		due := start + l.due(time.Duration(next)-start)
 		for ; due > now && ctx.Err() == nil; now = l.now() {
@@ -159,7 +162,6 @@ func (l *lane) openLoop(ctx context.Context, start time.Duration) {
 			return
 		}
 		l.send(o, due)
-		o = l.newOp()
 	}
 }
 
@@ -171,10 +173,7 @@ func (l *lane) closedLoop(ctx context.Context) {
 			if now >= l.end {
 				return
 			}
-			o := l.newOp()
-			for !l.choose(o) {
-			}
-			l.send(o, now)
+			l.send(l.next(), now)
 		}
 	}
 }

@@ -64,8 +64,7 @@ type Request struct {
 	// ID is a write's request ID, if it has one.
 	ID string
 
-	// These are the Go client's Sender's, and spare it a closure each time that a Request is used again.
-	done     func(Result)
+	// answered, unless it is nil, is done for the Go client's results. It spares a closure each time that a Request is used again.
 	answered func(client.Result, error)
 }
 

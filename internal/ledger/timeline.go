@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // sampleEvery is how much older than intended a follower read may be.
@@ -14,11 +16,16 @@ const sampleEvery = 5 * time.Millisecond
 // Follower reads take their timestamps from it, which needs no agreement between
 // clocks and works as well for etcd's revisions.
 type timeline struct {
-	latest atomic.Int64
+	// samples is never empty once traffic has begun. It is replaced under mu, and read without.
+	mu      sync.Mutex
+	samples atomic.Pointer[samples]
 
-	mu      sync.RWMutex
-	samples []sample // never empty once traffic has begun
+	_      prefetch.Gap
+	latest atomic.Int64
+	_      prefetch.Gap
 }
+
+type samples []sample
 
 type sample struct {
 	when time.Duration
@@ -30,24 +37,26 @@ func (t *timeline) note(ts int64) { raise(&t.latest, ts) }
 func (t *timeline) sample(now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.samples = append(t.samples, sample{now, t.latest.Load()})
+	var all samples
+	if old := t.samples.Load(); old != nil {
+		all = *old
+	}
+	t.samples.Store(new(append(all, sample{now, t.latest.Load()})))
 }
 
-func (t *timeline) index(when time.Duration) int {
-	return max(0, sort.Search(len(t.samples), func(i int) bool { return t.samples[i].when > when })-1)
+// from drops those that precede a moment.
+func (s samples) from(when time.Duration) samples {
+	return s[max(0, sort.Search(len(s), func(i int) bool { return s[i].when > when })-1):]
 }
 
 // at returns the timestamp of a moment, or the oldest that is remembered.
-func (t *timeline) at(when time.Duration) int64 {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.samples[t.index(when)].ts
-}
+func (t *timeline) at(when time.Duration) int64 { return t.samples.Load().from(when)[0].ts }
 
-// forget drops what precedes a moment, and returns the least that at can now return.
+// forget drops what precedes a moment, and returns the least that at can now return for a later one.
 func (t *timeline) forget(when time.Duration) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.samples = t.samples[t.index(when):]
-	return t.samples[0].ts
+	rest := t.samples.Load().from(when)
+	t.samples.Store(&rest)
+	return rest[0].ts
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/ledger/oracle"
 )
 
@@ -52,7 +51,9 @@ type progress struct {
 	due    time.Duration
 	second int32 // when it began, for books.open
 	source Source
+	draws  int // how many of the whole run's requests were drawn to find it
 
+	hint    oracle.Hint
 	key     oracle.Key
 	popular bool  // its account is one of the popularAccounts
 	repeat  bool  // an if-absent write of a recent entry, rather than a new one
@@ -143,7 +144,7 @@ func (l *lane) send(o *op, due time.Duration) {
 	default:
 		l.beginPut(o)
 	}
-	o.Key = l.layout.appendKey(o.keyText[:0], o.key)
+	o.Key, o.hint = l.layout.appendKey(o.keyText[:0], o.key), l.oracle.Hint(o.key)
 	if l.RequestIDs && o.Kind != Get {
 		o.ID = l.requestID()
 	}
@@ -229,9 +230,8 @@ func (o *op) scan() {
 
 // judge takes a result. That comes before finish, which lets history be forgotten.
 func (o *op) judge(res Result) {
-	prefetch.Value(&o.flight)
 	l := o.lane
-	if o.Kind != Get {
+	if l.oracle.Prefetch(o.key, o.hint); o.Kind != Get {
 		l.judge(o.Key, o.wrote(res))
 	} else if res.Err == nil {
 		o.source = res.Source

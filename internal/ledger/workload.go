@@ -24,6 +24,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/ledger/oracle"
 )
@@ -179,6 +180,7 @@ type run struct {
 	monitor      monitor
 	feed         *feedCheck // nil without Feed
 
+	_                     prefetch.Gap // the rest changes all the time
 	entries, tail         atomic.Int64 // how many of each kind of journal entry were begun
 	houseAdded, houseOpen atomic.Int64 // the sums of acknowledged adds, and of those in doubt
 	houseBefore           int64        // what earlier runs had added

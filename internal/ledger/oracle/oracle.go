@@ -18,6 +18,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 // Families is the number of families of keys.
@@ -71,12 +73,20 @@ const Anything = -1
 // Oracle is safe for concurrent use. The errors that its methods return are
 // wrong answers.
 type Oracle struct {
-	now     func() time.Duration
+	now func() time.Duration
+	tables
+	_       prefetch.Gap
 	stripes [stripeCount]stripe
 }
 
 // New returns an oracle that reads the time for Settle from now.
-func New(now func() time.Duration) *Oracle { return &Oracle{now: now} }
+func New(now func() time.Duration) *Oracle {
+	o := &Oracle{now: now}
+	for i := range o.stripes {
+		o.stripes[i].tables = &o.tables
+	}
+	return o
+}
 
 func (o *Oracle) lock(k Key) *stripe {
 	s := &o.stripes[k.Index()%stripeCount]

@@ -2,50 +2,98 @@ package oracle
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 const (
 	stripeCount = 512
-	slabSize    = 32
+	// A stripe takes slots by the slab.
+	slabSize = 32
 	// isSlot marks a cell that holds the slot of a history, instead of a value.
 	isSlot = 1 << 31
+	// A page of a table has so many elements.
+	pageSize = 1 << 14
 )
 
-// stripe holds the keys whose indexes are equal modulo stripeCount. Checking an
-// answer costs little but its cache misses, so a key is found in arrays: one
-// miss if it is at rest, and one more for its history if it is not.
-type stripe struct {
-	mu     sync.Mutex
-	issued int64 // the last value given to a put
-	cells  [Families][]uint32
-	slabs  [][]history // slices, as the check of a pointer to an array would be a miss of its own
-	free   []uint32
+// A table is an array that grows by the page, and is read without a lock.
+type table[T any] struct {
+	growing sync.Mutex
+	pages   atomic.Pointer[[][]T]
 }
 
-func (s *stripe) slot(i uint32) *history { return &s.slabs[i/slabSize][i%slabSize] }
+// peek returns nil if the table has not grown so far.
+func (t *table[T]) peek(i int64) *T {
+	if pages := t.pages.Load(); pages != nil && i/pageSize < int64(len(*pages)) {
+		return &(*pages)[i/pageSize][i%pageSize]
+	}
+	return nil
+}
+
+func (t *table[T]) at(i int64) *T {
+	if p := t.peek(i); p != nil {
+		return p
+	}
+	t.growing.Lock()
+	defer t.growing.Unlock()
+	for t.peek(i) == nil {
+		var pages [][]T
+		if old := t.pages.Load(); old != nil {
+			pages = *old
+		}
+		t.pages.Store(new(append(pages, make([]T, pageSize))))
+	}
+	return t.peek(i)
+}
+
+// tables are all the stripes'. Checking an answer costs little but its cache misses, so a key is found in arrays: one
+// miss if it is at rest, and one more for its history if it is not. Where those are can be found with no lock, to fetch them early.
+type tables struct {
+	cells     [Families]table[atomic.Uint32]
+	histories table[history]
+	slots     atomic.Uint32
+}
 
 // find returns a key's history, or if it has none, its value.
-func (s *stripe) find(k Key) (*history, int64) {
-	cells, i := s.cells[k.Family()], int(k.Index()/stripeCount)
-	switch {
-	case i >= len(cells):
-		return nil, 0
-	case cells[i]&isSlot != 0:
-		h := s.slot(cells[i] &^ isSlot)
-		prefetch.Value(h)
-		return h, 0
+func (t *tables) find(k Key) (*history, int64) {
+	var cell uint32
+	if p := t.cells[k.Family()].peek(k.Index()); p != nil {
+		cell = p.Load()
 	}
-	return nil, int64(cells[i])
+	if cell&isSlot != 0 {
+		return t.slot(cell &^ isSlot), 0
+	}
+	return nil, int64(cell)
 }
 
-func (s *stripe) set(k Key, cell uint32) {
-	cells, i := &s.cells[k.Family()], int(k.Index()/stripeCount)
-	if short := i + 1 - len(*cells); short > 0 {
-		*cells = append(*cells, make([]uint32, short)...)
-	}
-	(*cells)[i] = cell
+func (t *tables) slot(i uint32) *history { return t.histories.at(int64(i)) }
+
+func (t *tables) set(k Key, cell uint32) { t.cells[k.Family()].at(k.Index()).Store(cell) }
+
+// A Hint is where a key's history has lately been. No verdict depends on it.
+type Hint struct{ history *history }
+
+// Hint waits for memory, unless Prefetch has come before.
+func (o *Oracle) Hint(k Key) Hint {
+	h, _ := o.find(k)
+	return Hint{h}
+}
+
+// Prefetch fetches what the next call about a key will use. The hint may be zero.
+func (o *Oracle) Prefetch(k Key, hint Hint) {
+	prefetch.Value(&o.stripes[k.Index()%stripeCount])
+	prefetch.Value(o.cells[k.Family()].peek(k.Index()))
+	prefetch.Value(hint.history)
+}
+
+// stripe guards the keys whose indexes are equal modulo stripeCount.
+type stripe struct {
+	mu sync.Mutex
+	*tables
+	issued int64 // the last value given to a put
+	free   []uint32
+	slabs  []uint32 // the first slot of each
 }
 
 // activate returns a key's history, which it starts if the key is at rest.
@@ -55,15 +103,16 @@ func (s *stripe) activate(k Key) *history {
 		return h
 	}
 	if len(s.free) == 0 {
-		for i := range slabSize {
-			s.free = append(s.free, uint32(len(s.slabs)*slabSize+i))
+		first := s.slots.Add(slabSize) - slabSize
+		for i := range uint32(slabSize) {
+			s.free = append(s.free, first+i)
 		}
-		s.slabs = append(s.slabs, make([]history, slabSize))
+		s.slabs = append(s.slabs, first)
 	}
 	slot := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	s.set(k, slot|isSlot)
 	h = s.slot(slot)
+	s.set(k, slot|isSlot)
 	h.key, h.versions = k, append(h.inline[:0], version{value: value})
 	return h
 }
@@ -80,9 +129,11 @@ func (s *stripe) retire(slot uint32) {
 
 // active yields the histories that are in use, with their slots.
 func (s *stripe) active(yield func(uint32, *history) bool) {
-	for slot := range uint32(len(s.slabs) * slabSize) {
-		if h := s.slot(slot); h.versions != nil && !yield(slot, h) {
-			return
+	for _, first := range s.slabs {
+		for slot := first; slot < first+slabSize; slot++ {
+			if h := s.slot(slot); h.versions != nil && !yield(slot, h) {
+				return
+			}
 		}
 	}
 }
