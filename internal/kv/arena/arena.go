@@ -9,11 +9,12 @@ package arena
 
 import (
 	"bytes"
-	"sync"
 	"unsafe"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/invariant"
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/spare"
 )
 
 // A Request is one to submit.
@@ -25,16 +26,34 @@ type Request struct {
 
 // An Arena is the memory of one request and, if that is a read, of its response.
 type Arena struct {
+	spare.Bundle[Arena]
+	// bytes has the request's encoding, which its strings point into, and then the value that was read.
+	// Whichever does not fit there lies in long. That is kept for the next request only if this one has needed it.
+	used int
+	long []byte
+
 	request seampb.Request
 	read    seampb.Read
 	reply   Reply
-	claim   claim
+	bytes   [640]byte
 	write   Write
-	// bytes has the request's encoding, which its strings point into, and then the value that was read.
-	used  int
-	bytes [640]byte
-	// Whichever does not fit there lies in long. That is kept for the next request only if this one has needed it.
-	long []byte
+	claim   claim
+}
+
+// usualBytes is as much of bytes as most requests use.
+const usualBytes = 256
+
+// Prefetch fetches what answering the request and releasing the arena will use. The arena may be nil.
+func (r *Arena) Prefetch(write bool) {
+	switch {
+	case r == nil:
+	case write:
+		prefetch.Between(&r.used, &r.request)
+		prefetch.Slice(r.bytes[:usualBytes])
+		prefetch.Between(&r.write.Write, &r.write.mutation)
+	default:
+		prefetch.Between(&r.used, &r.bytes[usualBytes-1])
+	}
 }
 
 // Size is the memory that the arena takes.
@@ -59,12 +78,15 @@ type claim struct {
 	witnesses [8]uint64
 }
 
-var arenas = sync.Pool{New: func() any { return new(Arena) }}
+var arenas spare.Pool[Arena, *Arena]
 
 // Reply returns an empty reply in the place of any earlier one. Without an arena, it is new.
 func (r *Arena) Reply() *Reply {
 	if r == nil {
 		return new(Reply)
+	}
+	if r.reply.Item.Value != nil {
+		clear(r.bytes[r.used:])
 	}
 	r.reply = Reply{}
 	if r.reply.Item.Value = r.bytes[r.used:r.used]; len(r.long) == 0 && cap(r.long) > 0 {
@@ -91,6 +113,14 @@ func (r *Arena) Release() {
 	arenas.Put(r)
 }
 
+// ReleaseAll is Release for several. It does not keep the slice.
+func ReleaseAll(all []*Arena) {
+	for _, r := range all {
+		r.retire()
+	}
+	arenas.Put(all...)
+}
+
 const (
 	// released is what a free arena has used.
 	released = -1
@@ -105,8 +135,6 @@ func (r *Arena) retire() {
 		r.fill(poison)
 	}
 }
-
-func take() *Arena { return arenas.Get().(*Arena).reuse() }
 
 func (r *Arena) reuse() *Arena {
 	if invariant.Thorough && r.used == released {
@@ -148,6 +176,6 @@ func (r *Arena) wipe() {
 	if r.request.Write != nil {
 		r.write = Write{}
 	}
+	clear(r.bytes[:min(r.used+len(value), len(r.bytes))])
 	r.request, r.used = seampb.Request{}, 0
-	clear(r.bytes[:])
 }

@@ -6,44 +6,66 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
+	pb "github.com/seamkv/seam/internal/base/protofield"
 )
 
 // Largest is the most bytes in the encoding of a request that gets an arena.
 const Largest = 16 << 10
 
-// The fields that hold messages.
+// The tags of the fields that a plain request may have. One that is added to the protocol
+// gets no arena until somebody has seen to it that the store keeps none of its bytes.
 const (
-	writeField, readField = 2, 3 // of a Request
-	mutationField         = 2    // of a Write
-	conditionsField       = 6    // of a Mutation
+	tagTag, writeTag, readTag = 1*pb.Number + pb.Varint, 2*pb.Number + pb.Bytes, 3*pb.Number + pb.Bytes
+
+	// Of a Read. The key is also a Write's.
+	keyTag, modeTag, timestampTag = 1*pb.Number + pb.Bytes, 2*pb.Number + pb.Varint, 4*pb.Number + pb.Fixed64
+	confirmedTag, witnessedTag    = 5*pb.Number + pb.Varint, 31*pb.Number + pb.Varint
+	freshTag, notBeforeTag        = 80*pb.Number + pb.Varint, 81*pb.Number + pb.Fixed64
+	moreWitnessesTag              = 280*pb.Number + pb.Varint
+
+	// Of a Write.
+	mutationTag, wantPreviousTag = 2*pb.Number + pb.Bytes, 3*pb.Number + pb.Varint
+	nonceTag, bornTag, replayTag = 4*pb.Number + pb.Fixed64, 5*pb.Number + pb.Fixed64, 6*pb.Number + pb.Varint
+	requestIDTag, dateTag        = 7*pb.Number + pb.Bytes, 100*pb.Number + pb.Fixed64
+
+	// Of a Mutation.
+	kindTag, valueTag, deltaTag           = 1*pb.Number + pb.Varint, 2*pb.Number + pb.Bytes, 3*pb.Number + pb.Varint
+	floorTag, conditionsTag, otherwiseTag = 4*pb.Number + pb.Varint, 6*pb.Number + pb.Bytes, 7*pb.Number + pb.Bytes
+	createsTag                            = 9*pb.Number + pb.Varint
 )
 
-// fields is a set of field numbers. A request with any other is not plain, so one that is added to the
-// protocol gets no arena until somebody has seen to it that the store keeps none of its bytes.
-type fields [512]bool
+// A Decoder takes arenas several at a time, so that their waits for memory overlap. It is for one goroutine.
+type Decoder struct{ ready []*Arena }
 
-func fieldsOf(numbers ...int) (set fields) {
-	for _, n := range numbers {
-		set[n] = true
+// Expect says how many requests are left to decode, and comes before each. It must be called with 0 before any wait.
+func (d *Decoder) Expect(left int) {
+	switch {
+	case left == 0:
+		arenas.Put(d.ready...)
+		clear(d.ready)
+		d.ready = d.ready[:0]
+	case len(d.ready) == 0:
+		d.ready = arenas.Take(d.ready, min(left, prefetch.Group))
+		for _, r := range d.ready {
+			r.Prefetch(false)
+		}
 	}
-	return set
 }
-
-var (
-	requestFields  = fieldsOf(1, writeField, readField)
-	readFields     = fieldsOf(1, 2, 4, 5, 31, 80, 81, 280)
-	writeFields    = fieldsOf(1, mutationField, 3, 4, 5, 6, 7, 100)
-	mutationFields = fieldsOf(1, 2, 3, 4, conditionsField, 7, 9)
-)
 
 // Decode returns the request that some bytes encode, in an arena that keeps a copy of them.
 // It reports false if the request is not plain, or is malformed.
-func Decode(data []byte) (Request, bool) {
+func (d *Decoder) Decode(data []byte) (Request, bool) {
 	if len(data) > Largest {
 		return Request{}, false
 	}
-	r := take()
-	if len(data) <= len(r.bytes) {
+	var r *Arena
+	if last := len(d.ready) - 1; last >= 0 {
+		r, d.ready[last], d.ready = d.ready[last], nil, d.ready[:last]
+	} else {
+		r = arenas.One()
+	}
+	if r.reuse(); len(data) <= len(r.bytes) {
 		r.used = copy(r.bytes[:], data)
 		data = r.bytes[:r.used:r.used]
 	} else {
@@ -58,23 +80,58 @@ func Decode(data []byte) (Request, bool) {
 	return Request{&r.request, r}, true
 }
 
-// Each message is cut around the first that it holds, which then lies in the arena. The generated code decodes the
-// pieces in order, and that is the same as decoding the whole.
+// Decode is that of a Decoder, for a single request.
+func Decode(data []byte) (Request, bool) { return new(Decoder).Decode(data) }
+
 func (r *Arena) decode(data []byte) bool {
-	p, ok := cut(data, &requestFields, writeField, readField)
-	if !ok || r.request.UnmarshalVTUnsafe(p.before) != nil {
-		return false
+	req := &r.request
+	for len(data) > 0 {
+		tag, n, inner, rest := pb.Cut(data)
+		switch data = rest; {
+		case tag == tagTag:
+			req.Tag = n
+		case req.Read != nil, req.Write != nil:
+			return false
+		case tag == readTag:
+			if req.Read = &r.read; !decodeRead(&r.read, inner) {
+				return false
+			}
+		case tag == writeTag:
+			if req.Write = &r.write.Write; !r.write.decodePlain(inner) {
+				return false
+			}
+		default:
+			return false
+		}
 	}
-	switch p.field {
-	case readField:
-		r.request.Read = &r.read
-		_, ok = cut(p.inner, &readFields, 0, 0)
-		ok = ok && r.read.UnmarshalVTUnsafe(p.inner) == nil
-	case writeField:
-		r.request.Write = &r.write.Write
-		ok = r.write.decodePlain(p.inner)
+	return req.Read != nil || req.Write != nil && !req.Write.DeletesSpan()
+}
+
+func decodeRead(read *seampb.Read, data []byte) bool {
+	for len(data) > 0 {
+		tag, n, bytes, rest := pb.Cut(data)
+		switch data = rest; tag {
+		case keyTag:
+			read.Key = bytes
+		case modeTag:
+			read.Mode = seampb.Read_Mode(n)
+		case timestampTag:
+			read.Timestamp = int64(n)
+		case confirmedTag:
+			read.Confirmed = n != 0
+		case witnessedTag:
+			read.Witnessed = n != 0
+		case freshTag:
+			read.Fresh = n != 0
+		case notBeforeTag:
+			read.NotBefore = int64(n)
+		case moreWitnessesTag:
+			read.MoreWitnesses = uint32(n)
+		default:
+			return false
+		}
 	}
-	return ok && p.field != 0 && !p.again && r.request.UnmarshalVTUnsafe(p.after) == nil && !r.request.Write.DeletesSpan()
+	return true
 }
 
 // Decode fills in an empty write, plain or not, which then points into data. It always has a mutation.
@@ -88,51 +145,61 @@ func (w *Write) Decode(data []byte) error {
 }
 
 func (w *Write) decodePlain(data []byte) bool {
-	p, ok := cut(data, &writeFields, mutationField, mutationField)
-	w.Mutation = &w.mutation
-	return ok && p.field != 0 && !p.again && w.UnmarshalVTUnsafe(p.before) == nil && w.decodeMutation(p.inner) && w.UnmarshalVTUnsafe(p.after) == nil
+	for len(data) > 0 {
+		tag, n, bytes, rest := pb.Cut(data)
+		switch data = rest; tag {
+		case keyTag:
+			w.Key = bytes
+		case mutationTag:
+			if w.Mutation != nil || !w.decodeMutation(bytes) {
+				return false
+			}
+		case wantPreviousTag:
+			w.WantPrevious = n != 0
+		case nonceTag:
+			w.Nonce = n
+		case bornTag:
+			w.Born = int64(n)
+		case replayTag:
+			w.Replay = n != 0
+		case requestIDTag:
+			w.RequestId = bytes
+		case dateTag:
+			w.Date = int64(n)
+		default:
+			return false
+		}
+	}
+	return w.Mutation != nil
 }
 
 func (w *Write) decodeMutation(data []byte) bool {
-	p, ok := cut(data, &mutationFields, conditionsField, conditionsField)
-	if !ok || w.mutation.UnmarshalVTUnsafe(p.before) != nil {
-		return false
-	} else if p.field == 0 {
-		return true
-	}
-	w.first[0], w.mutation.Conditions = &w.condition, w.first[:]
-	return w.condition.UnmarshalVTUnsafe(p.inner) == nil && w.mutation.UnmarshalVTUnsafe(p.after) == nil
-}
-
-// pieces is a message, cut around one field. If field is 0, it is all in before.
-type pieces struct {
-	before, inner, after []byte
-	field                protowire.Number
-	// again is set if after has another of the fields that were sought.
-	again bool
-}
-
-// cut seeks the first field that has one of two numbers. It reports false unless all the fields are allowed.
-func cut(data []byte, allowed *fields, one, other protowire.Number) (p pieces, ok bool) {
-	p.before = data
-	for at := 0; at < len(data); {
-		number, kind, tag := protowire.ConsumeTag(data[at:])
-		if tag < 0 || int(number) >= len(allowed) || !allowed[number] || kind == protowire.StartGroupType {
-			return p, false
+	m := &w.mutation
+	for w.Mutation = m; len(data) > 0; {
+		tag, n, bytes, rest := pb.Cut(data)
+		var err error
+		switch {
+		case tag == kindTag:
+			m.Kind = seampb.Mutation_Kind(n)
+		case tag == valueTag:
+			m.Value = bytes
+		case tag == deltaTag:
+			m.Delta = protowire.DecodeZigZag(n)
+		case tag == createsTag:
+			m.Creates = n != 0
+		case tag == conditionsTag && m.Conditions == nil:
+			w.first[0], m.Conditions = &w.condition, w.first[:]
+			err = w.condition.UnmarshalVTUnsafe(bytes)
+		case tag == conditionsTag, tag == floorTag, tag == otherwiseTag:
+			err = m.UnmarshalVTUnsafe(data[:len(data)-len(rest)])
+		default:
+			return false
 		}
-		size := protowire.ConsumeFieldValue(number, kind, data[at+tag:])
-		switch sought := number == one || number == other; {
-		case size < 0, sought && kind != protowire.BytesType:
-			return p, false
-		case sought && p.field != 0:
-			p.again = true
-		case sought:
-			p.before, p.after, p.field = data[:at], data[at+tag+size:], number
-			p.inner, _ = protowire.ConsumeBytes(data[at+tag:])
+		if data = rest; err != nil {
+			return false
 		}
-		at += tag + size
 	}
-	return p, true
+	return true
 }
 
 // Outside wraps requests that lie in no arena.

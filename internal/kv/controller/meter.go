@@ -60,6 +60,9 @@ func (m *Meter) Begin(now, witnessed time.Duration) {
 	m.countedAt, m.splitAt, m.largeAt, m.markedAt, m.busyAt = now, now, now, witnessed, never
 }
 
+// Counter is what Count writes, only to be prefetched.
+func (m *Meter) Counter() *atomic.Uint64 { return &m.requests }
+
 // Count takes a request. It may be called from anywhere.
 func (m *Meter) Count(key []byte) {
 	if m.requests.Add(1)%sampleEvery == 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 )
 
 const (
@@ -35,6 +36,7 @@ type clock struct {
 	last   atomic.Pointer[reading]
 	// floor is the latest committed timestamp that any store has seen, less seampb.ClockMargin. The clock is never earlier.
 	floor atomic.Int64
+	_     prefetch.Gap
 
 	// The rest is under Table.mu.
 	site    Site

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -58,11 +59,14 @@ type Table struct {
 	self, incarnation, boot uint64
 	workers                 uint32
 	clock                   clock
+	_                       prefetch.Gap
 	highWater               highWater
+	_                       prefetch.Gap
 	// lagUntil is a reading of the monotonic clock.
 	lagUntil        atomic.Int64
 	anySick         atomic.Bool
 	spanDeletesFull atomic.Bool
+	_               prefetch.Gap
 	syncs, rounds   gauge
 
 	mu       sync.Mutex

@@ -11,12 +11,12 @@ func (g *Group) Prefetch(depth int) {
 	case g == nil: // or the compiler would find that out by a load, and wait for it
 	case depth == 0:
 		prefetch.Value(&g.steady)
-		prefetch.Value(&g.elector.wiring)
-		prefetch.Value(&g.elector.askedToLead)
+		prefetch.Between(&g.elector.wiring, &g.elector.askedToLead)
 	case !g.Running():
 	case depth == 1:
 		prefetch.Value(g.log.entries)
 		prefetch.Value(g.config.members)
+		prefetch.Value(g.clock) // and what lies beside it, for Schedule
 		if g.Leads() {
 			prefetch.Value(&g.replicator.wiring)
 			prefetch.Value(&g.replicator.leader)
@@ -49,6 +49,9 @@ func (l *Log) PrefetchCommit(depth int) {
 		prefetch.Value(l.entries)
 	}
 }
+
+// PrefetchMark fetches what markApplied writes.
+func (l *Log) PrefetchMark() { prefetch.Value(l.mark) }
 
 // PrefetchWait fetches what Wait reads. It may be called from anywhere.
 func (t *Tally) PrefetchWait() { prefetch.Value(&t.awaited) }

@@ -2,9 +2,11 @@ package readindex
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -27,7 +29,7 @@ func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
 	if read.settled {
 		return true
 	}
-	members := read.View.Members
+	members := read.members
 	position := members.OnStore(word.Store)
 	full := members.Members[position].Incarnation == word.Incarnation
 	if read.unanswered &^= quorum.At(position); full {
@@ -38,7 +40,7 @@ func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
 }
 
 func (out *outcome) settle(read *Read) {
-	switch members := read.View.Members; {
+	switch members := read.members; {
 	case members.Majority(read.confirmedBy):
 		read.settled, out.confirmed = true, append(out.confirmed, read)
 	case !members.Majority(read.confirmedBy | read.unanswered):
@@ -78,11 +80,16 @@ func (c *Confirmer) carryOut(out *outcome) {
 	}
 	if len(out.confirmed) > 0 {
 		replies := spareReplies.Get().(*admission.Replies)
-		for _, read := range out.confirmed {
-			c.release(read)
-			replies.Add(read.Call, read.Response)
-			read.Reading = replica.Reading{}
-		}
+		prefetch.Each(out.confirmed, 2, func(read **Read, depth int) {
+			if depth == 0 {
+				prefetch.Value((*read).unsettled)
+			} else {
+				(*read).Call.Arena.Prefetch(false)
+			}
+		}, func(read **Read) {
+			c.release(*read)
+			replies.Add((*read).Call, (*read).Response)
+		})
 		replies.Send()
 		spareReplies.Put(replies)
 	}
@@ -92,13 +99,16 @@ func (c *Confirmer) carryOut(out *outcome) {
 		c.env.Counters.Refused.Add(1)
 		why := cmp.Or(r.Raft().Tally().Wait().Why, "no majority confirmed that this replica still leads")
 		read.Call.Refuse(seampb.Error_UNAVAILABLE, c.env.Directory.Lookup(read.Call.Request.Key()), "range %d: %s", r.RangeID(), why)
-		read.Reading = replica.Reading{}
 		c.host.CheckLeadership(r)
 	}
 	for _, settled := range [...][]*Read{out.confirmed, out.refused} {
-		for _, read := range settled {
-			spareReads.Put(read.unsettled)
-			read.unsettled = nil
+		for group := range slices.Chunk(settled, prefetch.Group) {
+			spent := make([]*unsettled, 0, prefetch.Group)
+			for _, read := range group {
+				read.Held = Held{}
+				spent, read.unsettled = append(spent, read.unsettled), nil
+			}
+			spareReads.Put(spent...)
 		}
 	}
 	for _, r := range out.suspects {

@@ -23,6 +23,8 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/spare"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -80,20 +82,30 @@ func New(env *storeenv.Env, host Host, firstRound uint64) *Confirmer {
 	}
 }
 
-// Read is a current read that is done, and that a majority has yet to confirm.
+// Held is a current read that is done, and that a majority has yet to confirm.
+type Held struct {
+	replica.Reading
+	held int64 // its share of the confirmer's
+}
+
+// Read is one that the confirmer has taken.
 type Read struct {
 	// A slow voter's round keeps a read long after it is settled. So most of it is apart, and is then used again.
 	*unsettled
+	// These are all that asking and counting need of it. They are done on other processors than the reading was.
+	members       *quorum.Config
+	rangeID, term uint64
+
 	confirmedBy, unanswered quorum.Set
 	settled                 bool
 }
 
 type unsettled struct {
-	replica.Reading
-	held int64 // its share of the confirmer's
+	Held
+	spare.Bundle[unsettled]
 }
 
-var spareReads = sync.Pool{New: func() any { return new(unsettled) }}
+var spareReads spare.Pool[unsettled, *unsettled]
 
 // voter is another store, and the reads that it is yet to be asked about.
 type voter struct {
@@ -117,25 +129,43 @@ type round struct {
 }
 
 // Hold counts a read's response until it is settled, unless the limit has been reached.
-func (c *Confirmer) Hold(reading replica.Reading) (Read, bool) {
+func (c *Confirmer) Hold(reading replica.Reading) (Held, bool) {
 	size := int64(reading.Response.SizeVT())
 	switch {
 	case size <= smallResponse:
 		size = 0
 	case c.held.Add(size)-size >= c.limit:
 		c.held.Add(-size)
-		return Read{}, false
+		return Held{}, false
 	}
-	read := NewRead(reading)
-	read.held = size
-	return read, true
+	return Held{reading, size}, true
 }
 
-// NewRead is Hold for a response that is not counted.
-func NewRead(reading replica.Reading) Read {
-	u := spareReads.Get().(*unsettled)
-	*u = unsettled{Reading: reading}
-	return Read{unsettled: u}
+func newReads(held []Held) []Read {
+	reads, room := make([]Read, 0, len(held)), make([]*unsettled, 0, prefetch.Group)
+	for group := range slices.Chunk(held, prefetch.Group) {
+		room = spareReads.Take(room[:0], len(group))
+		for _, u := range room {
+			prefetch.Value(u)
+		}
+		for i, u := range room {
+			u.Held = group[i]
+			reads = append(reads, Read{unsettled: u, members: u.View.Members, rangeID: u.Replica.RangeID(), term: u.View.Term})
+		}
+	}
+	return reads
+}
+
+// prefetchMembers is for reads that are about to be asked about, or counted for.
+func prefetchMembers(reads []*Read) {
+	for _, read := range reads {
+		prefetch.Value(read)
+	}
+	for _, read := range reads {
+		if !read.settled {
+			prefetch.Value(read.members)
+		}
+	}
 }
 
 func (c *Confirmer) release(read *Read) {
@@ -145,12 +175,11 @@ func (c *Confirmer) release(read *Read) {
 }
 
 // Confirm answers the reads once they are confirmed. It does not keep the slice.
-func (c *Confirmer) Confirm(reads []Read) {
-	if len(reads) == 0 {
+func (c *Confirmer) Confirm(held []Held) {
+	if len(held) == 0 {
 		return
 	}
-	reads = slices.Clone(reads)
-	now := c.host.Mono()
+	reads, now := newReads(held), c.host.Mono()
 	var few [4]*voter
 	asked := few[:0]
 	var out outcome
@@ -159,7 +188,7 @@ func (c *Confirmer) Confirm(reads []Read) {
 		read := &reads[i]
 		var own [4]*voter
 		voters := own[:0]
-		members := read.View.Members
+		members := read.members
 		for position, m := range members.Members {
 			if !members.Voters().Has(position) || m.Incarnation == 0 {
 				continue
@@ -197,7 +226,7 @@ func (c *Confirmer) chaseSoon(now time.Duration, out *outcome) {
 // enlist gives the read to all its other voters, and counts on as few as it needs:
 // the prompt ones that were last the first to confirm a read, or else on all.
 func (read *Read) enlist(voters []*voter, now time.Duration) {
-	lacking := read.View.Members.Voters().Len() / 2
+	lacking := read.members.Voters().Len() / 2
 	slices.SortFunc(voters, func(a, b *voter) int { return cmp.Compare(b.wonAt, a.wonAt) })
 	for _, v := range voters {
 		if v.gathered = append(v.gathered, read); lacking > 0 && v.prompt(now) {
@@ -232,6 +261,7 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	if (v.round != 0 || !v.needed) && now < v.askedAt+GatherFor {
 		return
 	}
+	prefetchMembers(v.gathered)
 	reads := slices.DeleteFunc(v.gathered, func(read *Read) bool { return read.settled })
 	if v.gathered, v.needed = reads, false; len(reads) == 0 {
 		return
@@ -242,8 +272,7 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	q := spareQuestions.Get().(*question)
 	claims := q.request.Claims[:0]
 	for _, read := range reads {
-		members := read.View.Members
-		claims = append(claims, read.Replica.RangeID(), members.Members[members.OnStore(v.store)].Replica, read.View.Term)
+		claims = append(claims, read.rangeID, read.members.Members[read.members.OnStore(v.store)].Replica, read.term)
 	}
 	c.lastRound++
 	c.rounds[c.lastRound] = round{v.store, now, reads}
@@ -259,6 +288,7 @@ func (c *Confirmer) TakeAnswer(from raftgroup.Sender, answer *wire.ReadIndexResp
 	c.mu.Lock()
 	if rd := c.rounds[answer.Round]; rd.store == from.Store {
 		delete(c.rounds, answer.Round)
+		prefetchMembers(rd.reads)
 		out.confirmed = rd.reads[:0]
 		allCounted := true
 		for position, read := range rd.reads {

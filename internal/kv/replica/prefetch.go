@@ -24,7 +24,7 @@ func (r *Replica) Prefetch(depth int) {
 		prefetch.Value(&r.machine)
 		prefetch.Value(&r.turn)
 	case 1:
-		prefetch.Value(r.View())
+		r.View().Prefetch()
 		prefetch.Value(r.machine.State.RangeState)
 		prefetch.Slice(r.machine.Span().Start)
 		prefetch.Slice(r.machine.Span().End)
@@ -97,16 +97,18 @@ func (r *Replica) PrefetchForRead(depth int) {
 	}
 	switch depth {
 	case 0:
-		prefetch.Value(&r.front)
+		prefetch.Between(&r.env, r.meter.Counter())
 		prefetch.Value(&r.requests.Reader)
 		r.raft.PrefetchShared()
 	case 1:
-		prefetch.Value(r.View())
+		r.View().Prefetch()
 	case 2:
 		v := r.View()
 		prefetch.Slice(v.Span.Start)
 		prefetch.Slice(v.Span.End)
 		prefetch.Value(v.Members)
-		prefetch.Value(v.RangeState.RangeState)
+		if state := v.RangeState.RangeState; state != nil {
+			prefetch.Value(&state.Restoration)
+		}
 	}
 }

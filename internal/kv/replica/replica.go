@@ -41,6 +41,7 @@ type turn struct {
 	Queued bool
 	// Late is the worker's too. It is set while the replica waits for its turn to apply.
 	Late  bool
+	host  Host
 	clock storeenv.Alarm
 	gc    collector
 	// leading is valid only while the replica leads.
@@ -58,7 +59,6 @@ type turn struct {
 // front is the part of a replica that a read uses, on any goroutine.
 type front struct {
 	env     *Env
-	host    Host
 	rangeID uint64
 
 	gate  lifecycle.Gate
@@ -74,7 +74,7 @@ func New(env *Env, host Host, rangeID, id uint64, intro *wire.Introduction) *Rep
 }
 
 func newReplica(env *Env, host Host, rangeID uint64) *Replica {
-	r := &Replica{front: front{env: env, host: host, rangeID: rangeID}, machine: apply.New(rangeID)}
+	r := &Replica{front: front{env: env, rangeID: rangeID}, turn: turn{host: host}, machine: apply.New(rangeID)}
 	r.clock = storeenv.NewAlarm(host, r)
 	r.raft.Init(&env.Env, host, forRaft{r}, &r.clock, rangeID)
 	r.meter.Begin(host.Now(), r.env.Peers.Witnessed())

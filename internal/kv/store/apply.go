@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -80,11 +79,14 @@ func (w *worker) prefetchVersions(group []*replica.Replica) {
 		for _, entry := range r.Raft().NextEntries() {
 			prefetch.Slice(entry)
 		}
+		r.Raft().Log().PrefetchMark()
+		r.Requests().PrefetchProposal(0)
 	}
 	for _, r := range group {
+		r.Requests().PrefetchProposal(1)
 		for _, entry := range r.Raft().NextEntries() {
 			for key := range wire.FirstKeys(raftgroup.PlainWrites(entry)) {
-				if ahead.Add(key, math.MaxInt64); ahead.Full() {
+				if ahead.AddWrite(key); ahead.Full() {
 					engine.Prefetch(ahead)
 				}
 			}

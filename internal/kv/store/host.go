@@ -53,7 +53,7 @@ func (w *worker) ReadFailed(err error)                  { w.store.readFailed(err
 func (w *worker) Fail(err error)                        { w.store.fail(err) }
 
 func (w *worker) Confirm(rangeID uint64, reading admission.Reading) {
-	w.store.confirmer.Confirm([]readindex.Read{readindex.NewRead(replica.Reading{Reading: reading, Replica: w.Local(rangeID)})})
+	w.store.confirmer.Confirm([]readindex.Held{{Reading: replica.Reading{Reading: reading, Replica: w.Local(rangeID)}}})
 }
 
 // exclusively runs a step after the current round.

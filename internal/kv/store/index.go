@@ -15,7 +15,9 @@ import (
 // index finds replicas by range and by key. Each key has at most one holder (R7):
 // a replica with data, or one that is installing, which holds all that it clears.
 type index struct {
+	_        prefetch.Gap
 	mu       sync.RWMutex
+	_        prefetch.Gap
 	replicas map[uint64]*replica.Replica
 	// sorted is the replicas by ID, or nil if one has come or gone since.
 	sorted []*replica.Replica

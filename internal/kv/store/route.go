@@ -74,6 +74,8 @@ func (s *routing) routeReads() {
 			}
 		}
 	}
+	s.counts.AddTo(&s.env.Counters)
+	s.counts = admission.ReadCounts{}
 }
 
 func (s *routing) prefetchVersions(group []admission.Call) {
@@ -92,7 +94,8 @@ func (s *routing) read(c admission.Call, r *replica.Replica, now int64) {
 		s.refuseLargeRead(c)
 		return
 	}
-	switch reading, wait, err := r.Read(c, now); {
+	reading, wait, err := r.Read(c, now)
+	switch s.counts.Note(&reading.Reading); {
 	case err != nil:
 		s.failCall(c, err)
 	case wait:

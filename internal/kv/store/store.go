@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/readindex"
@@ -46,9 +47,11 @@ type Store struct {
 	hearsayAtEnd *salvage.Survivor
 	endedLog     *stoppedLog
 
+	_ prefetch.Gap
 	// world is held shared by a worker in a round, and exclusively by one that
 	// runs steps involving several replicas. Those steps never wait for a sync.
 	world   sync.RWMutex
+	_       prefetch.Gap
 	workers []*worker
 	control *control
 	index   index
@@ -69,12 +72,14 @@ type Store struct {
 
 	logWriter logWriter
 	reads     pagecache.Watch
+	_         prefetch.Gap
 	// stopped is set once the store has failed or is closing.
 	stopped atomic.Bool
 	failure atomic.Pointer[error]
 	// damage is the first bad page that was met.
 	damage atomic.Pointer[error]
 	spared func() bool
+	_      prefetch.Gap
 	// visitors counts the calls of Submit that are under way.
 	visitors atomic.Int64
 

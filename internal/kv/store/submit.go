@@ -23,8 +23,9 @@ type routing struct {
 	writes, reads []admission.Call
 	ahead         mvcc.Lookahead
 	queued        []assignedCall
-	current       []readindex.Read
+	current       []readindex.Held
 	replies       admission.Replies
+	counts        admission.ReadCounts
 	// crowded is set once the reads that await confirmation have had no room for one.
 	crowded bool
 }

@@ -108,6 +108,8 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	prefetch.Each(w.active, replica.PrefetchDepth, func(r **replica.Replica, depth int) {
 		if g := (*r).Raft(); g.CanApply() && (g.Leads() || !w.scheduler.late.wasBusy) { // the others have just been fetched for their calls, or apply late
 			(*r).Prefetch(depth)
+		} else if depth == 0 {
+			(*r).Requests().PrefetchAwaited()
 		}
 	}, func(r **replica.Replica) {
 		(*r).Queued = false
@@ -149,6 +151,9 @@ func (w *worker) takeInputs() time.Duration {
 	w.deliver(in.messages)
 	w.turns.add(w.now, in.limited)
 	in.calls = w.turns.take(w.now, in.calls)
+	for i := range in.calls[:min(len(in.calls), 4*prefetch.Group)] {
+		in.calls[i].Prefetch()
+	}
 	w.scheduler.noteCalls(in.calls, w.now)
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
 	var due [maxTimers]timer

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/cluster/placement"
@@ -47,7 +48,9 @@ type Env struct {
 	Directory *directory.Table
 	Cluster   func() *placement.Cluster
 	Logger    *slog.Logger
+	_         prefetch.Gap
 	Counters  Counters
+	_         prefetch.Gap
 	System    System
 	// Used is set once a replica that was never restored has held data. Until then the cluster may be waiting for a restore.
 	Used      atomic.Bool

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	pb "github.com/seamkv/seam/internal/base/protofield"
 	"github.com/seamkv/seam/internal/kv/arena"
 )
 
@@ -39,28 +40,22 @@ func Altered(data []byte) bool {
 	return len(data) >= ChecksumSize && data[len(data)-ChecksumSize] == checksumTag && !Intact(data)
 }
 
-// writesField is Writes.writes, and keyField is Write.key.
-const writesField, keyField = 2, 1
+// writesTag is that of Writes.writes, and keyTag that of Write.key.
+const writesTag, keyTag = 2*pb.Number + pb.Bytes, 1*pb.Number + pb.Bytes
 
 // FirstKeys yields the keys of the first few of some encoded writes, as a hint. It checks nothing.
 func FirstKeys(data []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for rest, fields := data, 32; len(rest) > 0 && fields > 0; fields-- {
-			_, _, n := protowire.ConsumeField(rest)
-			if key := leadingBytes(leadingBytes(rest, writesField), keyField); n < 0 || key != nil && !yield(key) {
+			var tag uint64
+			var write []byte
+			if tag, _, write, rest = pb.Cut(rest); tag != writesTag {
+				continue
+			} else if tag, _, key, _ := pb.Cut(write); tag == keyTag && !yield(key) {
 				return
 			}
-			rest = rest[n:]
 		}
 	}
-}
-
-// leadingBytes returns the field with which a message begins, if it has that number.
-func leadingBytes(data []byte, field byte) (value []byte) {
-	if len(data) > 0 && data[0] == field<<3|byte(protowire.BytesType) {
-		value, _ = protowire.ConsumeBytes(data[1:])
-	}
-	return value
 }
 
 // WritesDecoder decodes entries of writes into memory that it reuses, since two
@@ -85,14 +80,17 @@ func (d *WritesDecoder) Decode(data []byte) (*Writes, error) {
 		d.rooms, d.entry.Writes = nil, nil
 	}
 	for len(data) > 0 {
-		field, kind, n := protowire.ConsumeField(data)
-		if n < 0 {
-			return nil, errMalformed
+		var err error
+		if tag, _, body, rest := pb.Cut(data); tag == writesTag {
+			err, data = d.decodeWrite(body), rest
+		} else if _, _, n := protowire.ConsumeField(data); n >= 0 {
+			err, data = d.entry.UnmarshalVTUnsafe(data[:n]), data[n:]
+		} else {
+			err = errMalformed
 		}
-		if err := d.decodeField(field, kind, data[:n]); err != nil {
+		if err != nil {
 			return nil, err
 		}
-		data = data[n:]
 	}
 	if len(d.entry.unknownFields) > 0 {
 		return nil, errors.New("the entry has fields that this version of Seam does not know")
@@ -100,12 +98,7 @@ func (d *WritesDecoder) Decode(data []byte) (*Writes, error) {
 	return &d.entry, nil
 }
 
-func (d *WritesDecoder) decodeField(field protowire.Number, kind protowire.Type, data []byte) error {
-	if field != writesField || kind != protowire.BytesType {
-		return d.entry.UnmarshalVTUnsafe(data)
-	}
-	_, _, tag := protowire.ConsumeTag(data)
-	body, _ := protowire.ConsumeBytes(data[tag:])
+func (d *WritesDecoder) decodeWrite(body []byte) error {
 	if len(d.rooms) == len(d.entry.Writes) {
 		d.rooms = append(d.rooms, new(arena.Write))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/status"
 
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
 
@@ -38,6 +39,7 @@ type caller struct {
 	share uint16
 	// unlimited is set if it may write every key.
 	unlimited bool
+	_         prefetch.Gap
 	// requests is its part of the budget, and inside what of that came through the node's own client.
 	requests, inside atomic.Int64
 	shedder          rpc.Shedder

@@ -14,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	pb "github.com/seamkv/seam/internal/base/protofield"
 	"github.com/seamkv/seam/internal/kv/arena"
 	"github.com/seamkv/seam/internal/net/frame"
 	"github.com/seamkv/seam/internal/net/rpc"
@@ -35,7 +36,8 @@ type framed struct {
 	account *memory.Account
 	held    int64
 	// turn is the reader's, and is held from the decoding of a frame until its requests are in the store.
-	turn rpc.Turn
+	turn    rpc.Turn
+	decoder arena.Decoder
 
 	sending sync.Mutex
 	// deadlineSet is when the time for writes was last extended.
@@ -124,11 +126,13 @@ func (f *framed) take(batch []byte, in *intake) error {
 	if err == nil {
 		err = in.begin(sequence, parts)
 	}
-	for err == nil && len(batch) > 0 {
+	defer f.decoder.Expect(0)
+	for ; err == nil && len(batch) > 0; parts-- {
 		var field protowire.Number
 		var part []byte
 		switch field, part, batch = cutPart(batch); field {
 		case requestsField:
+			f.decoder.Expect(max(parts, 1))
 			err = f.takeRequest(part, in)
 		case questionsField:
 			var q seampb.Question
@@ -137,6 +141,7 @@ func (f *framed) take(batch []byte, in *intake) error {
 			}
 		}
 		if err == nil && in.full() {
+			f.decoder.Expect(0)
 			err = cmp.Or(in.submit(false), in.st.awaitRoom(), f.turn.Take())
 		}
 	}
@@ -162,25 +167,20 @@ func survey(batch []byte) (sequence uint64, parts int, err error) {
 
 // cutPart takes a field off a batch, unless it is malformed. It returns its number only if it is a request or a question.
 func cutPart(batch []byte) (_ protowire.Number, part, rest []byte) {
-	field, kind, tag := protowire.ConsumeTag(batch)
-	if tag < 0 || kind == protowire.StartGroupType {
+	if tag, _, part, rest := pb.Cut(batch); tag == requestsField*pb.Number+pb.Bytes || tag == questionsField*pb.Number+pb.Bytes {
+		return protowire.Number(tag / pb.Number), part, rest
+	}
+	_, kind, _ := protowire.ConsumeTag(batch)
+	if kind == protowire.StartGroupType {
 		return 0, nil, batch
 	}
-	var size int
-	if kind == protowire.BytesType && (field == requestsField || field == questionsField) {
-		part, size = protowire.ConsumeBytes(batch[tag:])
-	} else {
-		field, size = 0, protowire.ConsumeFieldValue(field, kind, batch[tag:])
-	}
-	if size < 0 {
-		return 0, nil, batch
-	}
-	return field, part, batch[tag+size:]
+	_, _, size := protowire.ConsumeField(batch)
+	return 0, nil, batch[max(size, 0):]
 }
 
 func (f *framed) takeRequest(data []byte, in *intake) error {
 	rpc.NoteRequest(f.ctx, len(data))
-	req, ok := arena.Decode(data)
+	req, ok := f.decoder.Decode(data)
 	if !ok {
 		if req.Request = new(seampb.Request); len(data) > shallow {
 			return f.takeHeavy(data, req, in)
@@ -194,6 +194,7 @@ func (f *framed) takeRequest(data []byte, in *intake) error {
 
 // takeHeavy makes a group of one request, which is weighed and charged before it is decoded.
 func (f *framed) takeHeavy(data []byte, req arena.Request, in *intake) error {
+	f.decoder.Expect(0)
 	weight, err := codec{}.Weigh(data, req.Request)
 	if err = cmp.Or(err, in.submit(false)); err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/directory"
@@ -126,6 +127,7 @@ type Server struct {
 
 	// mu is held for reading during every call to the store.
 	mu      sync.RWMutex
+	_       prefetch.Gap
 	store   Store
 	members atomic.Pointer[membership.Membership]
 

@@ -9,6 +9,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/arena"
 )
@@ -23,7 +24,9 @@ const modestShare = 1024
 // budget bounds the requests that the store has not answered yet.
 type budget struct {
 	limit int64
+	_     prefetch.Gap
 	used  atomic.Int64
+	_     prefetch.Gap
 }
 
 // A price is what n requests cost in all, and what the cheapest does.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
 	"github.com/seamkv/seam/internal/storage/valuefile"
@@ -96,7 +97,9 @@ type Engine struct {
 	tables               *pointread.Tables
 	values               *valuefile.Files
 	gaps                 gaps
+	_                    prefetch.Gap
 	lookups, directReads atomic.Int64
+	_                    prefetch.Gap
 
 	// Upkeep.
 	janitor    janitor

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/arena"
 )
 
@@ -40,6 +41,12 @@ type Call struct {
 	blameless bool
 	// waiting is set once it has had to wait for a lock.
 	waiting *waiting
+}
+
+// Prefetch fetches the request of a write and its responder, which another processor has made.
+func (c *Call) Prefetch() {
+	c.Arena.Prefetch(true)
+	prefetch.Behind(c.To)
 }
 
 // arrival returns the moment by which a current read judges the closed timestamp to be too old. If that

@@ -17,6 +17,10 @@ import (
 // largeValue is the least that is worth allowing for while it is under way.
 const largeValue = 1 << 10
 
+// No entry of fewWrites is worth cutting, whatever they examine. Among thousands of ranges nearly all entries are such,
+// so their keys are looked up only if a larger round comes while they are under way.
+const fewWrites = 2
+
 // largeWrite is the most that the writes under way may leave under a key, as a value or a record.
 type largeWrite struct {
 	size int
@@ -27,7 +31,9 @@ type largeWrite struct {
 // withoutCostly takes out the writes that would have an entry examine more than apply.MaxHandled.
 func (q *Queue) withoutCostly(calls []Call) (_, costly []Call) {
 	l := q.leading
-	maps.DeleteFunc(l.large, func(_ string, w largeWrite) bool { return w.index <= q.raft.Applied().Index })
+	if len(l.large) > 0 {
+		maps.DeleteFunc(l.large, func(_ string, w largeWrite) bool { return w.index <= q.raft.Applied().Index })
+	}
 	for _, c := range calls { // an entry's Unlocks come first
 		if parts := c.Request.Write.Step.GetParts(); len(parts) >= largeValue {
 			for p := range steps.Parts(parts) {
@@ -37,8 +43,19 @@ func (q *Queue) withoutCostly(calls []Call) (_, costly []Call) {
 			}
 		}
 	}
+	if len(calls) <= fewWrites {
+		return calls, nil
+	}
 	bytes, examined := 0, 0
 	_ = q.env.Engine.Fetch(func(b *mvcc.Batch) error {
+		for _, p := range slices.Backward(q.proposed) {
+			if p.Index <= l.examinedThrough {
+				break
+			}
+			for _, w := range p.writes.Writes {
+				q.examine(b, w)
+			}
+		}
 		calls = slices.DeleteFunc(calls, func(c Call) bool {
 			w := c.Request.Write
 			if w.Step != nil {
@@ -47,19 +64,25 @@ func (q *Queue) withoutCostly(calls []Call) (_, costly []Call) {
 				costly = append(costly, c)
 				return true
 			}
-			stored := eval.Examines(b, &q.machine.Data, w)
-			l.noteLarge(w.Key, stored) // its record may have a copy
-			if bytes, examined = bytes+w.SizeVT(), examined+max(stored, l.large[string(w.Key)].size); bytes >= entryBytes {
+			if bytes, examined = bytes+w.SizeVT(), examined+q.examine(b, w); bytes >= entryBytes {
 				bytes, examined = 0, 0
-			}
-			for m := w.Mutation; m != nil; m = m.Otherwise {
-				l.noteLarge(w.Key, len(m.Value))
 			}
 			return false
 		})
 		return nil
 	})
 	return calls, costly
+}
+
+// examine returns about how much a write will, and notes what it may leave under its key.
+func (q *Queue) examine(b *mvcc.Batch, w *seampb.Write) int {
+	l, stored := q.leading, eval.Examines(b, &q.machine.Data, w)
+	l.noteLarge(w.Key, stored) // its record may have a copy
+	most := max(stored, l.large[string(w.Key)].size)
+	for m := w.Mutation; m != nil; m = m.Otherwise {
+		l.noteLarge(w.Key, len(m.Value))
+	}
+	return most
 }
 
 func (l *leadership) noteLarge(key []byte, size int) {
@@ -72,7 +95,10 @@ func (l *leadership) noteLarge(key []byte, size int) {
 }
 
 // endRound has the costly writes wait for the last of the round's proposals, which come after so many others.
-func (q *Queue) endRound(earlier int, costly []Call) {
+func (q *Queue) endRound(earlier int, examined bool, costly []Call) {
+	if examined {
+		q.leading.examinedThrough = q.leading.newestIndex
+	}
 	for key, w := range q.leading.large {
 		if w.index == 0 {
 			q.leading.large[key] = largeWrite{w.size, q.leading.newestIndex}

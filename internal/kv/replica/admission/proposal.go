@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -24,6 +25,15 @@ type Proposal struct {
 	// Once the entry is applied, calls has those that it answered, each with a response.
 	responses []seampb.Response
 	items     []seampb.Item
+	// The lists of a single write lie in one, so that they are fetched with the rest.
+	one single
+}
+
+type single struct {
+	call     [1]Call
+	write    [1]*seampb.Write
+	item     [1]seampb.Item
+	response [1]seampb.Response
 }
 
 // keptCalls is the most calls whose memory an idle queue keeps. A busy one borrows from longLists.
@@ -39,8 +49,12 @@ func poolFor(calls int) int { return bits.Len(uint(calls - 1)) }
 func newProposal(timestamp int64, calls int) *Proposal {
 	p, _ := proposals[poolFor(calls)].Get().(*Proposal)
 	if p == nil {
-		p = &Proposal{calls: make([]Call, 0, 1<<poolFor(calls))}
+		p = new(Proposal)
+		if p.calls, p.writes.Writes = p.one.call[:0], p.one.write[:0]; calls != 1 {
+			p.calls = make([]Call, 0, 1<<poolFor(calls))
+		}
 	}
+	prefetch.Between(&p.Position, &p.one.write)
 	p.writes.Proposed, p.bytes = timestamp, 0
 	return p
 }
@@ -51,6 +65,10 @@ func (p *Proposal) Responses() ([]seampb.Response, []seampb.Item) {
 		return nil, nil
 	}
 	n := len(p.calls)
+	if n == 1 && p.calls[0].Arena != nil { // any other's responder may keep them
+		p.responses, p.items = p.one.response[:], p.one.item[:]
+		return p.responses, p.items
+	}
 	p.responses, p.items = slices.Grow(p.responses[:0], n)[:n], slices.Grow(p.items[:0], n)[:n]
 	return p.responses, p.items
 }
@@ -62,14 +80,18 @@ func (p *Proposal) answer() {
 		lent = lent && c.Arena != nil
 		c.Respond(&p.responses[i])
 	}
-	if !lent {
-		p.responses, p.items = nil, nil
+	if own := &p.one; !lent || len(p.responses) == 1 && &p.responses[0] == &own.response[0] {
+		own.response[0], own.item[0], p.responses, p.items = seampb.Response{}, seampb.Item{}, nil, nil
 	}
 	clear(p.writes.Writes)
 	clear(p.calls)
 	clear(p.responses)
 	clear(p.items)
-	*p = Proposal{writes: wire.Writes{Writes: p.writes.Writes[:0]}, calls: p.calls[:0], responses: p.responses[:0], items: p.items[:0]}
+	p.writes, p.locking = wire.Writes{Writes: p.writes.Writes[:0]}, 0
+	p.calls, p.responses, p.items = p.calls[:0], p.responses[:0], p.items[:0]
+	if cap(p.calls) > 1 || cap(p.writes.Writes) > 1 { // they may have outgrown it
+		p.one.call, p.one.write = [1]Call{}, [1]*seampb.Write{}
+	}
 	proposals[poolFor(cap(p.calls))].Put(p)
 }
 

@@ -55,6 +55,26 @@ type Reading struct {
 	Fetch  Fetch
 	pinned *mvcc.View
 	meter  *controller.Meter
+	// first is set the first time that the call passes.
+	first bool
+}
+
+// ReadCounts gathers the store's counts of reads, which all processors add to.
+type ReadCounts struct{ all, byFollowers uint64 }
+
+// Note takes each result of Read.
+func (n *ReadCounts) Note(g *Reading) {
+	if !g.first {
+		return
+	} else if n.all++; g.Call.Request.Read.Mode != seampb.Read_CURRENT && !g.View.Serving {
+		n.byFollowers++
+	}
+}
+
+// AddTo ends the counting.
+func (n ReadCounts) AddTo(c *storeenv.Counters) {
+	c.Reads.Add(n.all)
+	c.FollowerReads.Add(n.byFollowers)
 }
 
 // Read takes a read through the gate, at the given time of the cluster's clock.
@@ -91,7 +111,7 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 	reply := c.Arena.Reply()
 	reply.Response.Timestamp, reply.Response.ByFollower = at, read.Mode != seampb.Read_CURRENT && !v.Serving
 	reading = Reading{Call: c, View: v, Response: &reply.Response, meter: r.meter}
-	if !c.Fetched {
+	if reading.first = !c.Fetched; reading.first {
 		r.count(v, read, at, now)
 	}
 	switch {
@@ -200,12 +220,8 @@ func (r *Reader) count(v *lifecycle.View, read *seampb.Read, at, now int64) {
 	if read.Shape == seampb.Read_GET && !read.IfUnchanged { // Finish counts the others that depend on the range's keys
 		r.meter.Count(read.Key)
 	}
-	r.env.Counters.Reads.Add(1)
 	if read.Mode == seampb.Read_CURRENT {
 		return
-	}
-	if !v.Serving {
-		r.env.Counters.FollowerReads.Add(1)
 	}
 	closed := v.Closed()
 	next := closed + 1

@@ -40,9 +40,7 @@ func (r *Replies) Send() {
 		return
 	}
 	r.to.RespondAll(r.responses)
-	for _, arena := range r.arenas {
-		arena.Release()
-	}
+	arena.ReleaseAll(r.arenas)
 	clear(r.responses)
 	clear(r.arenas)
 	r.to, r.responses, r.arenas = nil, r.responses[:0], r.arenas[:0]

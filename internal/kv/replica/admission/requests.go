@@ -67,6 +67,14 @@ type Queue struct {
 // Awaited reports whether any caller waits for entries to be applied.
 func (q *Queue) Awaited() bool { return len(q.proposed)+len(q.parked) > 0 }
 
+// PrefetchAwaited fetches what Awaited reads.
+func (q *Queue) PrefetchAwaited() {
+	if q != nil { // or the compiler would find that out by a load, and wait for it
+		prefetch.Value(&q.proposed)
+		prefetch.Value(&q.parked)
+	}
+}
+
 // HasWrites reports whether any wait for ProposeWaiting.
 func (q *Queue) HasWrites() bool { return len(q.writes) > 0 }
 
@@ -76,6 +84,17 @@ func (q *Queue) Prefetch() {
 	prefetch.Next(q.writes)
 	prefetch.Slice(q.proposed[:cap(q.proposed)])
 	prefetch.Next(q.answers)
+}
+
+// PrefetchProposal fetches what applying and answering the next entry will use, if it was proposed here. It has the depths 0 and 1.
+func (q *Queue) PrefetchProposal(depth int) {
+	if len(q.proposed) == 0 {
+		return
+	} else if p := q.proposed[0]; depth == 0 {
+		prefetch.Value(p)
+	} else if len(p.calls) > 0 {
+		p.calls[0].Prefetch()
+	}
 }
 
 // Elected begins a term in which the replica leads, and a controller decides for it.
@@ -322,7 +341,9 @@ type leadership struct {
 	sweeper  sweeper
 	rivals   rivals
 	lockLife lockLife
-	large    map[string]largeWrite
+	// large allows for the writes in the entries up to examinedThrough.
+	large           map[string]largeWrite
+	examinedThrough uint64
 	// The newest entry of writes is at newestIndex, and would raise the closed
 	// timestamp to newestProposed.
 	newestIndex    uint64

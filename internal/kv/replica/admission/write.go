@@ -98,7 +98,7 @@ func (q *Queue) proposeWaitingWrites(fenced bool) {
 		return early
 	})
 	calls, costly := q.withoutCostly(q.shedLocks(calls))
-	defer q.endRound(len(q.proposed), costly)
+	defer q.endRound(len(q.proposed), len(calls)+len(costly) > fewWrites, costly)
 	var against *refusals
 	fullAt := entryBytes
 	if q.lackedRoom { // what has gathered meanwhile must not take a small log past its limit in one entry

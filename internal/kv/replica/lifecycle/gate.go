@@ -7,6 +7,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -86,6 +87,13 @@ type Roll struct {
 	Start, End uint64
 	// Open is set if nothing in the state keeps readers out.
 	Open bool
+}
+
+// Prefetch fetches what reads and plain writes use of a view, which may be nil.
+func (v *View) Prefetch() {
+	if v != nil {
+		prefetch.Between(&v.progress, &v.Tombstones)
+	}
 }
 
 // Followed is the index as of which Latest is.
