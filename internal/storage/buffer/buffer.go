@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/striped"
 	"github.com/seamkv/seam/internal/storage/offheap"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
@@ -27,8 +28,8 @@ type Buffer struct {
 
 	// end is where the last whole commit ends.
 	end atomic.Uint32
-	// pins counts its readers, of whom the engine is one until the tables have it all. At 0 it is over.
-	pins atomic.Int64
+	// Pins counts its readers. The engine owns it until the tables have it, and all the earlier ones.
+	striped.Pins
 
 	// These are the writer's, until it is sealed.
 	next uint32
@@ -89,7 +90,7 @@ func bufferIn(a arena) *Buffer {
 	b := &Buffer{arena: a, next: firstItem, clearing: new(clearings)}
 	b.order.init()
 	b.Publish()
-	b.pins.Store(1)
+	b.Own()
 	return b
 }
 
@@ -157,21 +158,6 @@ func (b *Buffer) slot(hash uint64) (*atomic.Uint64, uint32) {
 		}
 	}
 }
-
-// Pin fails if the buffer is over, and then the tables have it and all the earlier ones.
-func (b *Buffer) Pin() bool {
-	for {
-		if pins := b.pins.Load(); pins == 0 || b.pins.CompareAndSwap(pins, pins+1) {
-			return pins > 0
-		}
-	}
-}
-
-// Unpin undoes Pin, or gives up the pin that a new buffer has.
-func (b *Buffer) Unpin() { b.pins.Add(-1) }
-
-// Pinned reports whether anybody may still read it.
-func (b *Buffer) Pinned() bool { return b.pins.Load() > 0 }
 
 // Prefetch has the processor load where Find and AddHashed begin.
 func (b *Buffer) Prefetch(hash uint64) { prefetch.Value(&b.slots[b.home(hash)]) }

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/striped"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pointread"
 	"github.com/seamkv/seam/internal/storage/valuefile"
@@ -93,13 +93,12 @@ type Engine struct {
 	pressure
 
 	// Reading.
-	cache                *pointread.Cache
-	tables               *pointread.Tables
-	values               *valuefile.Files
-	gaps                 gaps
-	_                    prefetch.Gap
-	lookups, directReads atomic.Int64
-	_                    prefetch.Gap
+	cache       *pointread.Cache
+	tables      *pointread.Tables
+	values      *valuefile.Files
+	gaps        gaps
+	lookups     atomic.Int64
+	directReads striped.Counter
 
 	// Upkeep.
 	janitor    janitor

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/striped"
 	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/pointread"
 	"github.com/seamkv/seam/internal/storage/valuefile"
@@ -78,7 +79,7 @@ func (f *finder) lookUp(e *Engine, hash uint64) (int64, error) {
 	if !ok || errors.Is(err, valuefile.ErrRetired) {
 		return f.seek(e)
 	}
-	e.directReads.Add(1)
+	e.directReads.Add(striped.Of(f), 1)
 	return ts, cmp.Or(err, e.failure.Incomplete())
 }
 
@@ -117,12 +118,13 @@ func (f *finder) take(it *iterator, found bool) int64 {
 
 // seekBuffers is seek for what the tables may lack.
 func (f *finder) seekBuffers(buffers []*buffer.Buffer, hash uint64) (ts int64, found buffer.Finding) {
-	for i, prefix := 0, prefixLen(f.Target); i < len(buffers) && found == buffer.Unknown && buffers[i].Pin(); i++ {
+	prefix, stripe := prefixLen(f.Target), striped.Of(f)
+	for i := 0; i < len(buffers) && found == buffer.Unknown && buffers[i].PinBriefly(stripe); i++ {
 		var it buffer.Item
 		if it, found = buffers[i].Find(hash, f.Target, prefix); it != nil {
 			ts, f.Found = timestampOf(it.Key()), append(f.Found[:0], it.Value()...)
 		}
-		buffers[i].Unpin()
+		buffers[i].UnpinBriefly(stripe)
 	}
 	return ts, found
 }

@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/striped"
 )
 
 // openedPerRefresh bounds the bytes of the tables that one refresh opens, of which it reads up to a twentieth.
@@ -24,8 +24,8 @@ type listing struct {
 	probes *keys.Map[[]probe]
 	files  map[string]*tableFile // by name
 	byID   map[tableID]*tableFile
-	// pins counts its users, of whom Tables is one while it is the latest. At 0 it is over.
-	pins atomic.Int64
+	// Tables owns it while it is the latest.
+	pins striped.Pins
 }
 
 type stretch struct {
@@ -88,14 +88,13 @@ func (l *listing) fileWith(property []byte) *tableFile {
 // pin returns the latest listing, whose files stay open until it is unpinned.
 func (s *Tables) pin() *listing {
 	for {
-		l := s.listing.Load()
-		if pins := l.pins.Load(); pins > 0 && l.pins.CompareAndSwap(pins, pins+1) {
+		if l := s.listing.Load(); l.pins.Pin() {
 			return l
 		}
 	}
 }
 
-func (l *listing) unpin() { l.pins.Add(-1) }
+func (l *listing) unpin() { l.pins.Unpin() }
 
 // Refresh lists the tables again, if they have changed.
 func (s *Tables) Refresh(db *pebble.DB) {
@@ -211,7 +210,7 @@ func (s *Tables) replace(next *listing) {
 	for _, file := range next.files {
 		file.listings++
 	}
-	next.pins.Store(1)
+	next.pins.Own()
 	if old := s.listing.Swap(next); old != nil {
 		old.unpin()
 		s.retired = append(s.retired, old)
@@ -221,7 +220,7 @@ func (s *Tables) replace(next *listing) {
 // closeUnused closes the files that only listings which are over have.
 func (s *Tables) closeUnused() {
 	s.retired = slices.DeleteFunc(s.retired, func(l *listing) bool {
-		if l.pins.Load() > 0 {
+		if l.pins.Pinned() {
 			return false
 		}
 		for _, file := range l.files {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/base/striped"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
@@ -30,8 +31,9 @@ type Tables struct {
 	deleting atomic.Int32
 	listing  atomic.Pointer[listing]
 
-	summaryBytes, blockReads atomic.Int64
-	sampled                  atomic.Int64 // lookups, since the last listing
+	blockReads   striped.Counter
+	summaryBytes atomic.Int64
+	sampled      atomic.Int64 // lookups, since the last listing
 
 	refreshMu sync.Mutex
 	// due counts the refreshes that must list the tables again.
@@ -106,8 +108,11 @@ type Lookup struct {
 // Seek finds the first entry at or after the target that differs from it only in its
 // timestamp, and returns that, or 0. It may decline.
 func (s *Tables) Seek(f *Lookup) (ts int64, ok bool) {
-	l := s.pin()
-	defer l.unpin()
+	l, stripe := s.listing.Load(), striped.Of(f)
+	for !l.pins.PinBriefly(stripe) {
+		l = s.listing.Load()
+	}
+	defer l.pins.UnpinBriefly(stripe)
 	if !l.listed {
 		return 0, false
 	}
@@ -168,7 +173,7 @@ func (s *Tables) sample(probes []probe) {
 func (s *Tables) account(f *Lookup) {
 	c := &f.cursor
 	if c.reads > 0 {
-		s.blockReads.Add(c.reads)
+		s.blockReads.Add(striped.Of(f), c.reads)
 	}
 	f.Cold, c.cold, c.reads = f.Cold || c.cold, false, 0
 }

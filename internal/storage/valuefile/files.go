@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/base/striped"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
@@ -59,8 +60,8 @@ type file struct {
 // A Hold keeps the files that are in use at any time while it is current.
 type Hold struct {
 	number uint64
-	// users counts Files too while it is current. At 0 it is over.
-	users atomic.Int64
+	// Files owns it while it is current.
+	users striped.Pins
 }
 
 // NewFiles returns a set that is empty until Open.
@@ -73,7 +74,7 @@ func NewFiles(config Config) *Files {
 
 func (s *Files) beginHold(number uint64) {
 	h := &Hold{number: number}
-	h.users.Store(1)
+	h.users.Own()
 	if old := s.current.Swap(h); old != nil {
 		old.Release()
 		s.earlier = append(s.earlier, old)
@@ -83,15 +84,14 @@ func (s *Files) beginHold(number uint64) {
 // Hold returns the current one, which must be released.
 func (s *Files) Hold() *Hold {
 	for {
-		h := s.current.Load()
-		if users := h.users.Load(); users > 0 && h.users.CompareAndSwap(users, users+1) {
+		if h := s.current.Load(); h.users.Pin() {
 			return h
 		}
 	}
 }
 
 // Release leaves the removing of files to Tidy.
-func (h *Hold) Release() { h.users.Add(-1) }
+func (h *Hold) Release() { h.users.Unpin() }
 
 // IsCurrent reports whether no file has been retired since the hold was taken.
 func (s *Files) IsCurrent(h *Hold) bool { return s.current.Load() == h }
@@ -199,7 +199,7 @@ func (s *Files) Tidy() {
 func (s *Files) takeUnheld() (unheld []*file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.earlier = slices.DeleteFunc(s.earlier, func(h *Hold) bool { return h.users.Load() == 0 })
+	s.earlier = slices.DeleteFunc(s.earlier, func(h *Hold) bool { return !h.users.Pinned() })
 	s.retired = slices.DeleteFunc(s.retired, func(f *file) bool {
 		held := slices.ContainsFunc(s.earlier, func(h *Hold) bool { return f.first <= h.number && h.number <= f.last.Load() })
 		if !held {

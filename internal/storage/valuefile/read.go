@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/seamkv/seam/internal/base/striped"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 )
@@ -26,7 +27,11 @@ type Lookup struct {
 
 // Read appends a key's value to dst. It reports whether the kernel lacked that in memory.
 func (l *Lookup) Read(s *Files, dst, key []byte, p Pointer, wait bool) (value []byte, cold bool, err error) {
-	defer s.Hold().Release()
+	h, stripe := s.current.Load(), striped.Of(l)
+	for !h.users.PinBriefly(stripe) {
+		h = s.current.Load()
+	}
+	defer h.users.UnpinBriefly(stripe)
 	f := (*s.byNumber.Load())[p.File]
 	if f == nil || f.last.Load() != 0 {
 		return dst, false, ErrRetired

@@ -22,7 +22,7 @@ var layers = strings.Fields(`base api cluster txn storage kv net membership clie
 	testing cmd deploy scripts bench examples`)
 
 // core is what the simulator runs. Each package may import only those before it.
-var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepage base/prefetch base/protofield base/spare base/keys base/memory api/seampb txn/cell txn/steps txn/recovery kv/arena client/retry client/idle client/scan client/feed
+var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepage base/prefetch base/protofield base/spare base/striped base/keys base/memory api/seampb txn/cell txn/steps txn/recovery kv/arena client/retry client/idle client/scan client/feed
 	txn/plan client/witness base/settings kv/wire cluster/quorum cluster/directory cluster/placement kv/peers kv/system ops/health
 	membership/inquiry txn/coordinator storage/pagecache storage/logparity storage/enginefs storage/offheap storage/pointread
 	storage/valuefile storage/buffer storage/mvcc txn/locks kv/eval kv/snapshot/staging storage/raftlog kv/storeenv kv/rangestate kv/legacy/internal/oldpb
