@@ -1,6 +1,9 @@
 package buffer
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // Changes is a list of changes to stored keys, oldest first, with an index by
 // hash.
@@ -52,14 +55,18 @@ func (cs *Changes) Add(op Op, hash uint64, key, value []byte) {
 	cs.keys, cs.values = append(cs.keys, key...), append(cs.values, value...)
 }
 
+// The index begins small after each Reset, so that a short list does not wait for memory.
+const fewHeads = 64
+
 // index catches up with the list.
 func (cs *Changes) index() {
 	if len(cs.List) > len(cs.heads) {
-		n := max(len(cs.heads), 64)
+		n := max(len(cs.heads), fewHeads)
 		for n < len(cs.List) {
 			n *= 4
 		}
-		cs.heads, cs.next = make([]int32, n), cs.next[:0]
+		clear(cs.heads)
+		cs.heads, cs.next = slices.Grow(cs.heads[:0], n)[:n], cs.next[:0]
 	}
 	for i := len(cs.next); i < len(cs.List); i++ {
 		head := cs.head(cs.List[i].Hash)
@@ -97,5 +104,6 @@ func (cs *Changes) Reset(keep int) {
 	for i := range cs.next {
 		*cs.head(cs.List[i].Hash) = 0
 	}
+	cs.heads = cs.heads[:min(len(cs.heads), fewHeads)]
 	cs.List, cs.keys, cs.values, cs.next = cs.List[:0], cs.keys[:0], cs.values[:0], cs.next[:0]
 }

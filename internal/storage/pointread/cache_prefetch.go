@@ -16,8 +16,8 @@ type Sought struct {
 	position uint64
 }
 
-// prefetchHops is how far back a key's history is followed. Only the hottest keys have more, and theirs stays in the processor's cache.
-const prefetchHops = 6
+// prefetchHops is how far back a key's history is followed. A read that is seconds old takes a dozen hops or more among the thousand hottest keys.
+const prefetchHops = 24
 
 // Prefetch has the processor load what Get will look at. A lookup waits for memory several times in a row,
 // and here the waits of a whole group overlap.
