@@ -130,8 +130,8 @@ func (r *Replica) followChange(c *wire.Change) {
 	}
 }
 
-// Publish makes what Apply did visible, and answers the writes. Call it on the worker.
-func (r *Replica) Publish() {
+// Publish makes what Apply did visible, and adds the writes' answers to replies. Call it on the worker.
+func (r *Replica) Publish(replies *admission.Replies) {
 	v := r.View()
 	if !r.raft.Running() {
 		return
@@ -141,7 +141,7 @@ func (r *Replica) Publish() {
 			r.become(r.settledState())
 		}
 		r.publishApplied(v)
-		r.requests.Answer()
+		r.requests.Answer(replies)
 		r.afterApply(v)
 	}
 }

@@ -90,7 +90,7 @@ var restrictions = map[string]func(*Replica){
 	},
 	"GC threshold": func(r *Replica) {
 		r.machine.Data.GCThreshold, r.changed = r.machine.Data.Closed, true
-		r.Publish()
+		r.Publish(new(admission.Replies))
 	},
 }
 

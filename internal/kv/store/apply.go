@@ -67,8 +67,9 @@ func (w *worker) publish(replicas []*replica.Replica) error {
 		return err
 	}
 	for _, r := range replicas {
-		r.Publish()
+		r.Publish(&w.replies)
 	}
+	w.replies.Send()
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/arena"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
 // connection stands for a client's: it keeps nothing of a response but its encoding.
@@ -25,9 +26,9 @@ func (c *connection) Respond(r *seampb.Response) {
 	c.ends = append(c.ends, len(c.out))
 }
 
-func (c *connection) RespondAll(responses []*seampb.Response) {
-	for _, r := range responses {
-		c.Respond(r)
+func (c *connection) RespondAll(answers []admission.Answer) {
+	for _, a := range answers {
+		a.To.Respond(a.Response)
 	}
 }
 

@@ -47,6 +47,7 @@ type worker struct {
 	commits   commits
 
 	ahead    mvcc.Lookahead
+	replies  admission.Replies
 	scratch  apply.Scratch
 	batch    *mvcc.Batch
 	logBatch *raftlog.Batch

@@ -38,6 +38,7 @@ func (c *Cork) Holds(now time.Duration, weight int) bool {
 	if c.Gap == 0 {
 		return false
 	}
+	now = max(now, c.since, c.wroteAt) // it may have been read before the lock was taken
 	if age := now - c.since; age >= window*c.Gap {
 		c.busy = age < (window+4)*c.Gap && bits.OnesCount64(c.gaps) >= steady && c.weight >= window*c.Busy
 		c.since, c.gaps, c.weight = now, 0, 0
@@ -55,6 +56,9 @@ func (c *Cork) Holds(now time.Duration, weight int) bool {
 	c.holding = true
 	return true
 }
+
+// IsBusy reports whether the connection has lately had enough messages to hold some.
+func (c *Cork) IsBusy() bool { return c.busy }
 
 // Wrote says that all that was queued has been taken.
 func (c *Cork) Wrote(now time.Duration) {

@@ -21,14 +21,41 @@ type Latencies struct {
 	sum    atomic.Int64
 }
 
-// Observe adds some equal samples.
-func (l *Latencies) Observe(d time.Duration, samples int64) {
-	i := 0
+func bucketOf(d time.Duration) (i int) {
 	for i < len(latencyBounds) && d > latencyBounds[i] {
 		i++
 	}
-	l.counts[i].Add(uint64(samples))
+	return i
+}
+
+// Observe adds some equal samples.
+func (l *Latencies) Observe(d time.Duration, samples int64) {
+	l.counts[bucketOf(d)].Add(uint64(samples))
 	l.sum.Add(samples * int64(d))
+}
+
+// Samples are what one goroutine has gathered for a Latencies.
+type Samples struct {
+	counts [len(latencyBounds) + 1]uint32
+	sum    int64
+}
+
+// Observe adds some equal samples.
+func (s *Samples) Observe(d time.Duration, samples int64) {
+	s.counts[bucketOf(d)] += uint32(samples)
+	s.sum += samples * int64(d)
+}
+
+// Add adds them all.
+func (l *Latencies) Add(s *Samples) {
+	for i, n := range &s.counts {
+		if n > 0 {
+			l.counts[i].Add(uint64(n))
+		}
+	}
+	if s.sum != 0 {
+		l.sum.Add(s.sum)
+	}
 }
 
 // Sum returns the total of the samples.

@@ -202,13 +202,6 @@ func (a *audited) Respond(resp *seampb.Response) {
 	a.proved.Respond(resp)
 }
 
-// RespondAll keeps the ticket's own from passing the trail by.
-func (a *audited) RespondAll(responses []*seampb.Response) {
-	for _, resp := range responses {
-		a.Respond(resp)
-	}
-}
-
 // coordinateAudited is for a transaction that may delete spans. It waits for the disk.
 func (s *Server) coordinateAudited(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
 	t := req.Txn.Txn

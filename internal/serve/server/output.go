@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
@@ -108,29 +109,37 @@ type outlet struct {
 	counted bool
 }
 
-func (o *outlet) Respond(resp *seampb.Response) {
+func (o *outlet) Respond(resp *seampb.Response) { o.respond(resp, time.Since(o.st.s.epoch)) }
+
+func (o *outlet) respond(resp *seampb.Response, now time.Duration) {
 	st, size := o.st, resp.SizeVT()
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.account.Charge(o.put(resp, size))
-	o.sendSoon(1)
+	st.sendSoon(1, now)
 }
 
-func (o *outlet) RespondAll(responses []*seampb.Response) {
-	st, owed := o.st, int64(0)
+// putOwn queues the stream's own answers, among some that are all for tickets, and returns the others.
+func (st *stream) putOwn(answers []admission.Answer, now time.Duration) (others []admission.Answer) {
+	others = answers[:0]
+	var owed int64
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	for _, resp := range responses {
-		owed += o.put(resp, resp.SizeVT())
+	for _, a := range answers {
+		if o := &a.To.(*ticket).out; o.st == st {
+			owed += o.put(a.Response, a.Response.SizeVT())
+		} else {
+			others = append(others, a)
+		}
 	}
 	st.account.Charge(owed)
-	o.sendSoon(len(responses))
+	st.sendSoon(len(answers)-len(others), now)
+	return others
 }
 
 // sendSoon runs under mu, after some responses have been put.
-func (o *outlet) sendSoon(responses int) {
-	st := o.st
-	if !st.cork.Holds(time.Since(st.s.epoch), responses) || st.owed < fewOwed || len(st.full) > 0 {
+func (st *stream) sendSoon(responses int, now time.Duration) {
+	if !st.cork.Holds(now, responses) || st.owed < fewOwed || len(st.full) > 0 {
 		st.wakeSender()
 	}
 }

@@ -51,10 +51,3 @@ func (p *proved) answer(recorded, proof *seampb.Response) *seampb.Response {
 	}
 	return recorded
 }
-
-// RespondAll keeps the ticket's own from passing the proof by.
-func (p *proved) RespondAll(responses []*seampb.Response) {
-	for _, resp := range responses {
-		p.Respond(resp)
-	}
-}

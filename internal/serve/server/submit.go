@@ -12,6 +12,8 @@ import (
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/arena"
+	"github.com/seamkv/seam/internal/kv/replica/admission"
+	"github.com/seamkv/seam/internal/serve/meter"
 )
 
 // maxInFlight is how many requests the budget holds, however small they are.
@@ -90,22 +92,51 @@ func (s *Server) admit(c *caller, p price, writes, modest bool, to Responder) *t
 }
 
 func (t *ticket) Respond(resp *seampb.Response) {
-	if t.settle(resp); t.to != nil {
+	due := settlement{s: t.s, now: time.Since(t.s.epoch)}
+	due.add(t, admission.Answer{Response: resp})
+	if due.end(); t.to != nil {
 		t.to.Respond(resp)
 	} else {
-		t.out.Respond(resp)
+		t.out.respond(resp, due.now)
 	}
 }
 
-// RespondAll is only for requests that have arenas, which come by a stream.
-func (t *ticket) RespondAll(responses []*seampb.Response) {
-	t.settle(responses...)
-	t.out.RespondAll(responses)
+// RespondAll takes what all processors share once for all the answers, and each stream once.
+func (t *ticket) RespondAll(answers []admission.Answer) {
+	due, own := settlement{s: t.s, now: time.Since(t.s.epoch)}, answers[:0]
+	for _, a := range answers {
+		if other, plain := a.To.(*ticket); plain && other.s == t.s && other.to == nil { // one that wraps a ticket has more to do
+			own = append(own, a)
+		} else {
+			a.To.Respond(a.Response)
+		}
+	}
+	for rest := own; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].To.(*ticket) == rest[0].To.(*ticket) {
+			n++
+		}
+		due.add(rest[0].To.(*ticket), rest[:n]...)
+		rest = rest[n:]
+	}
+	for due.end(); len(own) > 0; {
+		own = own[0].To.(*ticket).out.st.putOwn(own, due.now)
+	}
 }
 
-// settle gives back the budget of some requests, and counts their responses.
-func (t *ticket) settle(responses ...*seampb.Response) {
-	n := int64(len(responses))
+// A settlement gives back the budget of some requests, and counts their responses.
+type settlement struct {
+	s   *Server
+	now time.Duration
+	// refund is due to caller.
+	caller        *caller
+	refund        int64
+	reads, writes meter.Samples
+}
+
+// add takes some answers for one ticket.
+func (due *settlement) add(t *ticket, answers ...admission.Answer) {
+	n := int64(len(answers))
 	refund := n * t.price.least
 	if t.answered.Add(n) == t.price.n {
 		refund += t.price.all - t.price.n*t.price.least
@@ -113,17 +144,21 @@ func (t *ticket) settle(responses ...*seampb.Response) {
 	if t.to != nil {
 		t.caller.inside.Add(-refund)
 	}
-	if t.s.budget.give(t.caller, refund); t.poll {
+	if t.caller != due.caller {
+		due.pay()
+	}
+	if due.caller, due.refund = t.caller, due.refund+refund; t.poll {
 		return
 	}
-	now, latencies := time.Since(t.s.epoch), &t.s.metrics.Reads
+	latencies := &due.reads
 	if t.writes {
-		latencies = &t.s.metrics.Writes
+		latencies = &due.writes
 	}
 	var steps int64
-	for _, resp := range responses {
+	for _, a := range answers {
+		resp := a.Response
 		if !t.writes {
-			t.s.large.note(resp, now)
+			t.s.large.note(resp, due.now)
 		} else if resp.Step != nil {
 			steps++
 		}
@@ -133,9 +168,22 @@ func (t *ticket) settle(responses ...*seampb.Response) {
 			}
 		}
 	}
-	if latencies.Observe(now-t.arrived, n-steps); steps > 0 {
-		t.s.metrics.Steps.Observe(now-t.arrived, steps)
+	if latencies.Observe(due.now-t.arrived, n-steps); steps > 0 {
+		t.s.metrics.Steps.Observe(due.now-t.arrived, steps)
 	}
+}
+
+func (due *settlement) pay() {
+	if due.refund != 0 {
+		due.s.budget.give(due.caller, due.refund)
+	}
+	due.refund = 0
+}
+
+func (due *settlement) end() {
+	due.pay()
+	due.s.metrics.Reads.Add(&due.reads)
+	due.s.metrics.Writes.Add(&due.writes)
 }
 
 // Certificate lets the store take turns among callers.

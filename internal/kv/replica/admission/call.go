@@ -81,11 +81,15 @@ func (c *Call) unlimited() bool {
 // Respond answers the call. Neither its request nor the response may be used afterwards, so whatever notes a key must copy it.
 // After an error the arena is not released, since the log or a fetch may still have the request.
 func (c Call) Respond(response *seampb.Response) {
-	response.Tag, response.Replayed = c.Request.Tag, response.Replayed && c.Request.Actor != nil // only the audit trail may tell a repeat
+	c.address(response)
 	done := c.Arena != nil && response.Error == nil
 	if c.To.Respond(response); done {
 		c.Arena.Release()
 	}
+}
+
+func (c *Call) address(response *seampb.Response) {
+	response.Tag, response.Replayed = c.Request.Tag, response.Replayed && c.Request.Actor != nil // only the audit trail may tell a repeat
 }
 
 // Refuse answers the call with an error and, if it is not nil, a better route.

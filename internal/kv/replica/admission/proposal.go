@@ -74,11 +74,18 @@ func (p *Proposal) Responses() ([]seampb.Response, []seampb.Item) {
 }
 
 // answer responds to the calls, and ends the proposal.
-func (p *Proposal) answer() {
-	lent := true // only the responder of a call that has an arena promises not to keep the response
+func (p *Proposal) answer(replies *Replies) {
 	for i, c := range p.calls {
+		replies.Add(c, &p.responses[i])
+	}
+	replies.proposals = append(replies.proposals, p)
+}
+
+// recycle follows the last of its responses.
+func (p *Proposal) recycle() {
+	lent := true // only the responder of a call that has an arena promises not to keep the response
+	for _, c := range p.calls {
 		lent = lent && c.Arena != nil
-		c.Respond(&p.responses[i])
 	}
 	if own := &p.one; !lent || len(p.responses) == 1 && &p.responses[0] == &own.response[0] {
 		own.response[0], own.item[0], p.responses, p.items = seampb.Response{}, seampb.Item{}, nil, nil

@@ -5,43 +5,53 @@ import (
 	"github.com/seamkv/seam/internal/kv/arena"
 )
 
-// A BulkResponder takes the responses to many calls that have arenas, for little more than the cost of one.
-type BulkResponder interface {
-	RespondAll([]*seampb.Response)
+// An Answer is a response, and whom it is for.
+type Answer struct {
+	To       Responder
+	Response *seampb.Response
 }
 
-// A response with a longer value leaves at once, so that no copies pile up uncounted.
-const gatheredValue = 4 << 10
+// A BulkResponder takes the answers to many calls that have arenas, for little more than the cost of one. They may be
+// for other responders, to which it passes them on. It may reorder the slice.
+type BulkResponder interface {
+	RespondAll([]Answer)
+}
 
-// Replies gathers the answers that one goroutine has for one responder. Send must follow before that goroutine waits.
+// A response with a longer value leaves at once, so that no copies pile up uncounted. No more than mostGathered wait together.
+const gatheredValue, mostGathered = 4 << 10, 128
+
+// Replies gathers the answers of one goroutine. Send must follow before that goroutine waits.
 type Replies struct {
-	to        BulkResponder
-	responses []*seampb.Response
-	arenas    []*arena.Arena
+	answers []Answer
+	arenas  []*arena.Arena
+	// proposals hold some of the responses.
+	proposals []*Proposal
 }
 
 // Add is c.Respond, but may put that off until Send.
 func (r *Replies) Add(c Call, response *seampb.Response) {
-	to, bulk := c.To.(BulkResponder)
-	if !bulk || c.Arena == nil || response.Error != nil || len(response.Item.GetValue()) > gatheredValue {
+	if _, bulk := c.To.(BulkResponder); !bulk || c.Arena == nil || response.Error != nil || len(response.Item.GetValue()) > gatheredValue {
 		c.Respond(response)
 		return
 	}
-	if to != r.to {
+	c.address(response)
+	r.answers, r.arenas = append(r.answers, Answer{c.To, response}), append(r.arenas, c.Arena)
+	if len(r.answers) == mostGathered {
 		r.Send()
 	}
-	response.Tag = c.Request.Tag
-	r.to, r.responses, r.arenas = to, append(r.responses, response), append(r.arenas, c.Arena)
 }
 
 // Send answers the calls that have gathered.
 func (r *Replies) Send() {
-	if r.to == nil {
-		return
+	if len(r.answers) > 0 {
+		r.answers[0].To.(BulkResponder).RespondAll(r.answers)
 	}
-	r.to.RespondAll(r.responses)
 	arena.ReleaseAll(r.arenas)
-	clear(r.responses)
+	for _, p := range r.proposals {
+		p.recycle()
+	}
+	clear(r.answers)
 	clear(r.arenas)
-	r.to, r.responses, r.arenas = nil, r.responses[:0], r.arenas[:0]
+	clear(r.proposals)
+	r.answers, r.arenas, r.proposals = r.answers[:0], r.arenas[:0], r.proposals[:0]
 }

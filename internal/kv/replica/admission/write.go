@@ -264,10 +264,10 @@ func (q *Queue) putOff(c Call) {
 }
 
 // Answer responds to the calls that were applied. The batch must have been committed.
-func (q *Queue) Answer() {
+func (q *Queue) Answer(replies *Replies) {
 	for _, p := range q.answers {
 		q.noteSlow(p)
-		p.answer()
+		p.answer(replies)
 	}
 	clear(q.answers)
 	q.parked = append(q.parked, q.retries...)
