@@ -11,7 +11,7 @@ import (
 // batch, waking the sender's thread would cost more than all the rest.
 func (st *stream) answer(conn batches) error {
 	st.mu.Lock()
-	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued()
+	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued() && !st.woken
 	st.holding = false
 	st.mu.Unlock()
 	switch {
@@ -33,6 +33,11 @@ func (st *stream) send(conn batches) error {
 		case <-st.wake:
 		case <-conn.Context().Done():
 			return conn.Context().Err()
+		}
+		st.mu.Lock()
+		thin := st.thin()
+		if st.mu.Unlock(); thin {
+			st.s.crowding.stepBack(st.s.epoch)
 		}
 		if st.s.hung() {
 			return errHung // the client then sends elsewhere what the store is sitting on
