@@ -38,9 +38,20 @@ func TestWrongLeaderAcknowledgesNoPutThatItsFollowersPutOff(t *testing.T) {
 }
 
 func TestLeaderAllowsForALargeValueThatIsUnderWay(t *testing.T) {
+	t.Run("in the same round", func(t *testing.T) { observeLargeValue(t, false) })
+	t.Run("in an entry of its own", func(t *testing.T) { observeLargeValue(t, true) })
+}
+
+func observeLargeValue(t *testing.T, apart bool) {
 	c := newStepped(t)
 	c.served(c.plainPut("gold", "1"))
-	together := []*seampb.Request{c.plainPut("gold", strings.Repeat("v", 512<<10))}
+	together, release := []*seampb.Request{c.plainPut("gold", strings.Repeat("v", 512<<10))}, func() {}
+	if apart {
+		release = c.stores[0].stallLog()
+		c.stores[0].Submit(together, responder(func(*seampb.Response) {}))
+		c.run(10 * time.Millisecond)
+		together = nil
+	}
 	for range 40 {
 		req := c.plainPut("gold", "")
 		req.Write.Mutation = observe
@@ -52,7 +63,10 @@ func TestLeaderAllowsForALargeValueThatIsUnderWay(t *testing.T) {
 			served++
 		}
 	}))
-	if !c.runUntil(time.Second, func() bool { return served > 0 }) || served > 2+apply.MaxHandled/(512<<10) {
+	if apart {
+		c.run(10 * time.Millisecond)
+	}
+	if release(); !c.runUntil(time.Second, func() bool { return served > 0 }) || served > 2+apply.MaxHandled/(512<<10) {
 		t.Errorf("the first entries took %d writes", served)
 	}
 	if c.run(time.Second); served != len(together) {
