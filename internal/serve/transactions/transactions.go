@@ -25,6 +25,9 @@ const longestTurn = 15 * time.Minute
 // Only small steps are sent together, since a node charges for all of those until it has answered the last.
 const smallStep = 4 << 10
 
+// One answer in routeEvery has the route of its request ID, by which clients spread. They would learn it in no other way.
+const routeEvery = 64
+
 // Config is what a Service needs.
 type Config struct {
 	Client *client.Client
@@ -90,7 +93,9 @@ type call struct {
 
 func (k *call) answer() {
 	resp := k.Response()
-	resp.Spread = k.spreads
+	if resp.Spread = k.spreads; k.spreads && len(k.Request().RequestId) > 0 && rand.N(routeEvery) == 0 {
+		resp.Replica = &seampb.ReplicaInfo{Route: k.s.cfg.Route(k.Request().RequestId)}
+	}
 	k.s.count(k.Request(), k, resp)
 	k.respond(resp)
 }
