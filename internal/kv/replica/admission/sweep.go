@@ -122,7 +122,7 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 			s.behind = s.behind || s.clock.Due(r.At+s.patience())
 			continue
 		}
-		ok, times := due(r, s.patience(), s.patience()+askAgain)
+		ok, times := due(r, usualPatience, s.patience()+askAgain) // a live coordinator answers without a disk
 		if times > 0 && times <= windowAsks {
 			recovering += recoveryBytes(r)
 		} else if times > 0 {
