@@ -36,6 +36,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [overlapping-rounds](decisions/overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
 | [locks-in-the-ranges](decisions/locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
 | [add-locks](decisions/add-locks.md) | How could every node coordinate transfers on one hot account? |
+| [tickets](decisions/tickets.md) | How do adds that share a lock get their timestamps in the right order? |
 | [computed-keys](decisions/computed-keys.md) | How is a key locked that holds a sequence number or the commit time? |
 | [expiry](decisions/expiry.md) | How do holds and keys expire, when no answer may depend on a clock? |
 | [slow-payments](decisions/slow-payments.md) | Where is a payment counted, so that the figures are those that callers see? |

@@ -618,3 +618,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [A leap of the clock expired keys that had just been written](expiry-by-a-leap.md) | |
 | [An empty bound let every key expire](expiry-of-an-empty-bound.md) | |
 | [An import of an archive brought back a key's oldest value](archive-imported-oldest-first.md) | |
+| [After one long sync, a dead coordinator kept its locks for three times as long](dead-coordinator-after-a-long-sync.md) | |

@@ -2061,3 +2061,15 @@ No limit, timing, workload or seed was changed. No second reader has judged thes
 | the scenarios `upgrade` and `upgrade-calm` | At each of their four looks at the new guards, an encrypted backup must also be refused, and write no file. |
 | `TestArchiveGoesToS3AndComesBackAsAnExport` | It denied every GET, and wanted the read-back to fail. An archival now lists the place first, to see whether it is encrypted, and so fails sooner. The test keeps that case, and adds one in which only reads of files are denied, with the old demands. |
 | `TestALaterFormatIsNamedAndIsNoDamage` | Format 2 is now that of encrypted files, so it tries format 3. |
+## Tickets
+
+No second reader has judged these yet. [Adds are now dated in order](../decisions/tickets.md), so both loosenings of the oracle for add locks are undone. No limit or seed changed.
+
+| test | what changed | why |
+| --- | --- | --- |
+| The simulator's oracle | `AddsCommute` is gone. Its three files are as they were before add locks. | It is stricter. |
+| `TestOnlyAnAddGoesBeneathAnAddThatNobodyHasSeen` | It is `TestNothingGoesBeneathAnAddThatHasCommitted`. The one history that it accepted must now be noticed too. | The same. |
+| `TestNoCurrentReadSeesAnAddWithoutOneThatCommittedBeforeIt` | It is `TestAddFollowsOneThatHasCommitted`, with the same steps. It required the wrong order, and now requires the right one. | The same. |
+| `TestDebitThatDoesNotFitIsJudgedOnTheExactBalance` | The decline must show 40 if it precedes the smaller debit, and 10 if it follows. It was always 40. | That depended on whether a third coordinator had let go of its allowance yet, which it now has. The oracle judges both, and `R61 fits` is still caught. |
+| The coordinators that die in storms | With `txn.spread-from=1` they die after up to 11 writes to their sockets, and not 9. | They make two more, for the sequencer's name and for the ticket. |
+| The mutant `R60 asked-since-it-came` | It is gone, with its guard. Its test now catches `R71 tickets-rise`. | |
