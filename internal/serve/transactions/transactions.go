@@ -58,6 +58,9 @@ type Service struct {
 	spreader spreader
 	// clock is the cluster's, less the time since epoch.
 	clock atomic.Int64
+	// apart runs the largest transactions, except until together. Its beside is this one.
+	apart, beside *Service
+	together      atomic.Int64
 
 	issuing   sync.Mutex
 	sequencer coordinator.Sequencer
@@ -93,6 +96,9 @@ type call struct {
 
 func (k *call) answer() {
 	resp := k.Response()
+	if k.rejoins(resp) {
+		return
+	}
 	if resp.Spread = k.spreads; k.spreads && len(k.Request().RequestId) > 0 && rand.N(routeEvery) == 0 {
 		resp.Replica = &seampb.ReplicaInfo{Route: k.s.cfg.Route(k.Request().RequestId)}
 	}
@@ -105,7 +111,14 @@ func (k *call) Done(*coordinator.Transaction) { k.s.done, k.spreads = append(k.s
 
 // New returns a service, which needs Run.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, epoch: time.Now(), wake: make(chan struct{}, 1), round: cfg.Client.NewBatch()}
+	s := newService(cfg, time.Now())
+	s.apart = newService(cfg, s.epoch)
+	s.apart.beside = s
+	return s
+}
+
+func newService(cfg Config, epoch time.Time) *Service {
+	s := &Service{cfg: cfg, epoch: epoch, wake: make(chan struct{}, 1), round: cfg.Client.NewBatch()}
 	s.logic = coordinator.New(cluster{s})
 	return s
 }
@@ -142,7 +155,10 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	k.Caller, k.Share, k.Admin, k.Arrived = k, share, req.Admin, time.Since(s.epoch)
 	k.Deadline = k.Arrived + min(time.Duration(req.Txn.Timeout), longestTurn)
 	k.SurveyDeadline = k.Arrived + min(time.Duration(req.Txn.SurveyTimeout), longestTurn)
-	if s.share(k, req.Txn.Spread); !s.post(k, nil) {
+	if k.s = s.coordinatorFor(k); k.s == s {
+		s.share(k, req.Txn.Spread)
+	}
+	if !k.s.post(k, nil) {
 		respond(&seampb.Response{Error: errStopped})
 	}
 }
@@ -199,7 +215,10 @@ func (s *Service) Prove(recorded *seampb.RequestStatus, admin bool, respond func
 func (s *Service) remind(r *seampb.Reminder, respond func(*seampb.Response)) {
 	s.mu.Lock()
 	known := slices.Contains(s.nonces, r.Session.GetNonce())
-	s.mu.Unlock()
+	if s.mu.Unlock(); !known && s.apart != nil {
+		s.apart.remind(r, respond)
+		return
+	}
 	answer := func(keep bool) {
 		reply := new(seampb.StepReply)
 		if !keep {
@@ -241,6 +260,13 @@ func (s *Service) post(k *call, event func()) bool {
 
 // Run coordinates until ctx ends, and then fails what is left.
 func (s *Service) Run(ctx context.Context) {
+	var both sync.WaitGroup
+	both.Go(func() { s.apart.run(ctx) })
+	s.run(ctx)
+	both.Wait()
+}
+
+func (s *Service) run(ctx context.Context) {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	var taken inbox
@@ -298,7 +324,9 @@ func (s *Service) answer() {
 }
 
 // Stats are those of the coordinator, as of a moment ago.
-func (s *Service) Stats() coordinator.Stats {
+func (s *Service) Stats() coordinator.Stats { return s.ownStats().Plus(s.apart.ownStats()) }
+
+func (s *Service) ownStats() coordinator.Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.stats

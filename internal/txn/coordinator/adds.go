@@ -62,6 +62,10 @@ func (t *Transaction) ShareKeys(yields bool) {
 	}
 }
 
+// RunApart takes the place of ShareKeys for a transaction that has its own coordinator beside another. It
+// has a place in line for its busy keys, keeps the rest meanwhile, and is sent back if its turn does not soon come.
+func (t *Transaction) RunApart() { t.sharing, t.yields = steps.Queues, true }
+
 // askToAdd counts a transaction in what its slots will ask for. It comes before it marks them as wanted.
 func (t *Transaction) askToAdd() {
 	for i := range t.uses {
@@ -162,6 +166,9 @@ func (s *session) noteBusy(l *slot) {
 // awaitsTurn reports whether a transaction that shares its keys is to keep them all, while one is busy.
 // Most are free again within a round, and to let go of the others would cost another.
 func (s *session) awaitsTurn(t *Transaction, busy *slot) bool {
+	if t.yields && t.sharing == steps.Queues { // it runs apart, and the other coordinator's rounds may be far longer than its own
+		return !t.narrowed && s.now-busy.busySince <= s.patience()
+	}
 	crowded := busy.recurs || busy.askers > 1 && busy.asked&sole != 0
 	return t.sharing != 0 && !t.hasSpans && !t.narrowed && s.now-busy.busySince <= s.turn() && !(t.yields && crowded)
 }

@@ -96,6 +96,12 @@ type Stats struct {
 	Contended uint64
 }
 
+// Plus adds those of another coordinator.
+func (a Stats) Plus(b Stats) Stats {
+	return Stats{a.Transactions + b.Transactions, a.Batches + b.Batches, a.StoodBack + b.StoodBack,
+		a.LostSessions + b.LostSessions, a.WrongGuesses + b.WrongGuesses, a.Contended + b.Contended}
+}
+
 // New returns a coordinator.
 func New(cluster Cluster) *Coordinator { return &Coordinator{cluster: cluster} }
 

@@ -123,6 +123,9 @@ func (t *Transaction) Plan(request *seampb.Txn) error {
 	return nil
 }
 
+// Legs counts the keys and spans that it names.
+func (t *Transaction) Legs() int { return len(t.uses) }
+
 // Request is what it was planned from.
 func (t *Transaction) Request() *seampb.Txn { return t.plan.Txn }
 
