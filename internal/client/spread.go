@@ -2,7 +2,6 @@ package client
 
 import (
 	"hash/maphash"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -98,44 +97,26 @@ func (s *spreading) endSample(now time.Duration) {
 	}
 }
 
-// spreadTo returns any node for a transaction, or nil if it should go to the first. The leader of its request ID's range is best.
-// That range gets the record and usually an entry, and then has one coordinator's steps in a round and not everyone's.
+// spreadTo returns any node for a transaction, or nil if it should go to the first.
 func (k *call) spreadTo() *node {
 	cs := &k.c.candidates
 	if k.forwarded || k.contended || k.turn > 0 || !cs.spreading.suits(k.req.Txn.Txn, k.sent) {
 		return nil
 	}
-	const margin = 16
-	among := cs.leading()
-	other, id := k.drawCoordinator(among), k.req.Txn.Txn.RequestId
-	if len(id) == 0 {
-		return other
-	}
-	leader := k.c.routes.Lookup(id).GetLeader()
-	i := slices.IndexFunc(among, func(c candidate) bool { return c.store == leader })
-	if i >= 0 && other != nil && among[i].node.takesShare(k.sent) && among[i].node.coordinating.Load() <= other.coordinating.Load()*3/2+margin {
-		return among[i].node
-	}
-	return other
-}
-
-// drawCoordinator returns the better of two, or nil. That spares a node that is behind, as the first may be with the contended keys.
-func (k *call) drawCoordinator(among []candidate) (best *node) {
+	// The better of two draws spares a node that is behind, as the first may be with the contended keys.
 	const draws = 4
-	for i, found := 0, 0; i < draws && found < 2 && len(among) > 0; i++ {
+	var best *node
+	among, found := cs.leading(), 0
+	for i := 0; i < draws && found < 2 && len(among) > 0; i++ {
 		k.spin = k.spin*1664525 + 1013904223
 		n := among[uint64(k.spin)*uint64(len(among))>>32].node
-		if !n.takesShare(k.sent) {
+		if !n.mayCoordinate(k.sent) || n.shunned.Load() || n.slow.Load() {
 			continue
 		} else if found++; best == nil || n.coordinating.Load() < best.coordinating.Load() {
 			best = n
 		}
 	}
 	return best
-}
-
-func (n *node) takesShare(now time.Duration) bool {
-	return n.mayCoordinate(now) && !n.shunned.Load() && !n.slow.Load()
 }
 
 // countAt counts a transaction as under way at a node, and no longer at the last. The node may be nil.

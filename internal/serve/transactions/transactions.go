@@ -25,9 +25,6 @@ const longestTurn = 15 * time.Minute
 // Only small steps are sent together, since a node charges for all of those until it has answered the last.
 const smallStep = 4 << 10
 
-// One answer in routeEvery has the route of its request ID, by which clients spread. They would learn it in no other way.
-const routeEvery = 64
-
 // Config is what a Service needs.
 type Config struct {
 	Client *client.Client
@@ -99,9 +96,7 @@ func (k *call) answer() {
 	if k.rejoins(resp) {
 		return
 	}
-	if resp.Spread = k.spreads; k.spreads && len(k.Request().RequestId) > 0 && rand.N(routeEvery) == 0 {
-		resp.Replica = &seampb.ReplicaInfo{Route: k.s.cfg.Route(k.Request().RequestId)}
-	}
+	resp.Spread = k.spreads
 	k.s.count(k.Request(), k, resp)
 	k.respond(resp)
 }
