@@ -37,6 +37,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [locks-in-the-ranges](decisions/locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
 | [add-locks](decisions/add-locks.md) | How could every node coordinate transfers on one hot account? |
 | [tickets](decisions/tickets.md) | How do adds that share a lock get their timestamps in the right order? |
+| [payrolls](decisions/payrolls.md) | How does a transaction of thousands of keys not hold up small ones? |
 | [computed-keys](decisions/computed-keys.md) | How is a key locked that holds a sequence number or the commit time? |
 | [expiry](decisions/expiry.md) | How do holds and keys expire, when no answer may depend on a clock? |
 | [slow-payments](decisions/slow-payments.md) | Where is a payment counted, so that the figures are those that callers see? |
@@ -185,6 +186,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [baseline](runs/baseline.md) | What did the first whole version do? Later ones are measured against it. |
 | [whole-job](runs/whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
 | [final-figures](runs/final-figures.md) | Which runs are behind the guide to performance? |
+| [transfer-stages](runs/transfer-stages.md) | Where does the time of a transfer go, and what shortened it? |
 | [one-sync-and-value-files](runs/one-sync-and-value-files.md) | What did the main job and transfers measure with one sync and value files? |
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |

@@ -1,7 +1,7 @@
 # Add locks
 
-With `txn.spread-from=400`, every node coordinates once the first coordinator falls behind, and adds share their keys (R60 to R63).
-**It is off by default.** It landed turned on, but the rule was that no figure may get worse. The p99 of a decline and the peak on twelve nodes are in doubt, and each figure is from one short run.
+Every node coordinates once the first coordinator falls behind, and adds share their keys (R60 to R63).
+It was off by default at first, since adds could be dated out of order, and its figures were in doubt. [Tickets](tickets.md) cured the first, and [later runs](../runs/transfer-stages.md#whether-to-spread-by-default) the second.
 
 ## The problem
 
@@ -121,7 +121,7 @@ Even so the median is 19 ms, since a transfer waits for three commits and half a
 
 ## What the simulator found
 
-The model had passed all of these.
+The model had passed all of these. [Tickets](tickets.md) have since replaced what was done about the first three.
 
 - **An add went beneath one that had been acknowledged before it was sent**, in 5 of about 200 seeds. It had used a lock that another transaction had asked for earlier.
   That is still serializable, since adds commute, but a feed would show them in the wrong order. A lock now serves only those that came before it was asked for, and a copy of a Lock serves nobody.

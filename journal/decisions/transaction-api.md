@@ -57,4 +57,4 @@ The limit of 128 keys hid loops over all pairs of legs, in planning, in a result
 Spans and etcd's ordered transactions still compare pairs, so they keep the old limit. A transaction whose values would take the coordinator past 192 MiB is refused, since 8,192 of the largest would be 8 GiB.
 
 On three nodes of four cores, a payroll of 8,192 adds took 84 to 93 ms from Go, 92 to 106 over gRPC and 107 to 167 over HTTP, at the median of three short runs. On four crowded cores in all, each package took about 170.
-It does hold others up a little. Beside a payroll every 0.4 s, 64 callers kept their rate of about 10,000 a second, but their p99 rose from 10 to 13 ms to 60 to 70, since they share its batch.
+It did hold others up. Beside a payroll every 0.4 s, 64 callers kept their rate of about 10,000 a second, but their p99 rose from 10 to 13 ms to 60 to 70, since they shared its batch. It now [runs apart](payrolls.md).

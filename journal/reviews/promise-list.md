@@ -68,7 +68,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P34 | With a request ID it applies once, from however many processes. Every repeat gets the first answer, even a decline, and says `Replayed`. The ID used for another transaction changes nothing. | `once`; replay. |
 | P35 | A conflict is never an error, and no transaction starves. | only `sufficient` |
 | P36 | A dead caller or coordinator costs a short wait. No lock or batch is left once the faults have ended. The loss of a range that is not the home holds up only its own keys. | `dead-coordinators`, `holds`; the last: *`TestSilentRangeHoldsUpOnlyThoseWhoNeedIt`* |
-| P271 | While every node coordinates, which is off by default, all promises about transactions hold. An add gets a later timestamp than any change of its key that took effect before it. Floors hold in every version. | `bank-spread`, `bank-load-spread`; storms and replays with `--set txn.spread-from=1`; *`TestSeveralCoordinatorsInStorms`*, *`TestAddFollowsOneThatHasCommitted`* |
+| P271 | While every node coordinates, all promises about transactions hold. An add gets a later timestamp than any change of its key that took effect before it. Floors hold in every version. | `bank-spread`, `bank-load-spread`; storms and replays with `--set txn.spread-from=1`; *`TestSeveralCoordinatorsInStorms`*, *`TestAddFollowsOneThatHasCommitted`* |
 | P272 | A get, a write or a decline on a key with add locks gets its turn. Adds to it go on while one holder's home is away. | *`TestWhatNeedsAKeyAloneGetsATurnAmongAddLocks`*, *`TestFeesAreTakenWhileAHoldersHomeIsAway`* |
 | P120 | Several adds to one key run in turn, each with its own floor. An add that requires its key declines the transaction if that is absent. | `replay-statement` |
 | P121 | An entry's fields are its transaction's timestamp, and a counter's value and version after it. An account's entries, in the order of those versions, add up. | `replay-statement` |

@@ -65,9 +65,7 @@ func Default() Settings {
 		NodeMemory:      4 << 30,
 		SnapshotBudget:  1 << 30,
 		SnapshotRate:    256 << 20,
-		// TxnSpreadFrom is off. At 400 the peak of transfers on three nodes rose by 40%, but declines were slower, and one run on
-		// twelve nodes fell below three. Turn it on if one coordinator is the limit, and nodes have cores to spare (journal/decisions/add-locks.md).
-		TxnSpreadFrom: 0,
-		BackupRate:    32 << 20,
+		TxnSpreadFrom:   400,
+		BackupRate:      32 << 20,
 	}
 }

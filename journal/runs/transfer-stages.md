@@ -1,0 +1,65 @@
+# Where a transfer's time goes
+
+One virtual machine of 32 cores and one disk ran three nodes of four cores each, and the driver on eight more. There were a million Zipf accounts in 24 ranges, and 24 ranges of journal.
+Each run had a new cluster and lasted 4 s, with fsync and the compiler's profile. The machine's memory had been touched once beforehand. Its processors waited 10 s for their host in six minutes. No answer was wrong.
+A probe noted the stages of one transfer in 16. *Typical* is the mean of those between the 40th and the 60th percentile, and times are in milliseconds.
+
+## At 50,000 a second
+
+| stage | the least | one coordinator: typical | slowest 1% | every node: typical | slowest 1% |
+| --- | --: | --: | --: | --: | --: |
+| to the coordinator, and any earlier attempt | 0.05 | 0.3 | 0.6 | 0.3 | 4.0 |
+| waiting for the next round | 0 | 8.7 | 28.4 | 4.1 | 19.5 |
+| the Locks | 0.7 | 7.2 | 14.2 | 4.1 | 17.8 |
+| the ticket | 0.05 | | | 0.3 | 1.3 |
+| running the batch, and its Commit | 0.7 | 5.3 | 13.0 | 2.6 | 8.8 |
+| the Unlocks | 0.7 | 8.0 | 16.5 | 4.0 | 14.4 |
+| making the answer | 0.05 | 0.5 | 1.3 | 0.2 | 1.6 |
+| **in all** | **2.3** | **30.0** | **74.0** | **15.6** | **67.6** |
+| batches a second, at each coordinator | | 73 | | 130 | |
+| CPU for a transfer, µs | | 93 | | 154 | |
+
+The least is three commits in a row, each as quick as [one on an idle cluster](../decisions/coordinator-speed.md#waves), and three messages between processes.
+
+**The typical transfer waits for processors.** The nodes use 7.7 of their 12 cores, and a round's work comes all at once. Shorter rounds have more steps, so the load rises until the rounds stop shrinking.
+**The slowest are not slow for reasons of their own.** They needed 1.2 rounds of Locks, where the rest needed 1.0. They came in three to ten bursts in each run, in which every stage took four times as long.
+
+## At the peak
+
+With 16,384 under way, a typical transfer took 135 ms: 35 for the next round, 34 for the Locks, 3 for the ticket, 25 to run and commit, and 33 for the Unlocks. The nodes used 9.6 cores.
+Of the slowest 1%, at 308 ms, 30% had been sent back for a nearly empty account, and they needed 2.2 rounds of Locks.
+
+| share of two nodes' CPU | at the peak | at 50,000 |
+| --- | --: | --: |
+| the stores' workers | 44% | 42% |
+| of which applying Unlocks, and Locks | 17%, 11% | 13%, 9% |
+| the coordinator | 15% | 12% |
+| taking requests, and answering them | 11% | 12% |
+| sorting the write buffer, flushes and compactions | 14% | 10% |
+| system calls, within all of those and the log | 8% | 15% |
+| allocation, likewise | 5% | 6% |
+
+## What was tried
+
+Each is one run. All but the first two rows also sent each transfer to the leader of its request ID, which was meant to save a third of the steps. That gained nothing, and was taken out again.
+
+| change | the peak | p50 and p99 at 50,000 | its CPU, µs |
+| --- | --- | --- | --- |
+| one coordinator | 75,700 | 31, 72 | 93 |
+| every node | 116,200 | 16, 61 | 154 |
+| to the leader of the request ID | 111,500, 107,500 | 20, 79 and 19, 83 | 149, 150 |
+| followers apply steps late | 108,900 | 20, 58 | 125 |
+| workers gather during waves | | 18, 55 | 145 |
+| three workers in place of two | 125,200 | 17, 51 | 155 |
+| no collector | | 20, 63 | 160 |
+| the data in memory, where one coordinator kept up | | 13, 42 | 108 |
+
+The commits "client: spread a transaction to the leader of its request ID" and "client: spread to any node again" have that change.
+
+## Whether to spread by default
+
+| | one coordinator | every node |
+| --- | --- | --- |
+| p99 of a transfer, a current read and a decline, at 60,000 a second with 1,000 reads | 157, 51, 119 | 71, 34, 95 |
+| the same at 90,000 | beyond its peak | 335, 86, 192 |
+| the longest transfer at the peak | 355 | 592 to 702 |
