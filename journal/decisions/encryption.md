@@ -26,7 +26,14 @@ The job's key is post-quantum, so that it weakens no recipient. That adds about 
 
 ## Measurements
 
-The speed has yet to be measured.
+`scripts/backup-time.sh 2000000 --set backup.rate=10GiB --set node.memory=2GiB`, with `RECIPIENT` and `IDENTITY` set to one post-quantum key. That is 433 MiB on three nodes, which shared four cores of a busy machine, with the files in memory and no limit on the rate.
+
+| run | encrypted, s | clear, s |
+| --- | --- | --- |
+| the cores were otherwise idle | 3.0, 3.2, 3.3 | 2.9, 3.2, 3.1 |
+| a fault scenario ran on them too | 9.7, 8.5, 8.9 | 10.2, 8.0, 12.1 |
+
+So it cost 3% of the speed, and 6% in the worst pair, against a target of a tenth. The command looks only every 0.1 s, which is as much as that. The files were 0.16% larger. A restore's speed, and that with several recipients, were not measured.
 
 ## What is left
 
