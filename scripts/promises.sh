@@ -93,7 +93,8 @@ farewells() {
 }
 
 encrypted() {
-	for name in backup backup-places backup-partial salvage-two-of-five; do play "$name-encrypted" scenario "$name" --encrypt; done
+	for name in backup backup-partial standby salvage-two-of-five; do play "$name-encrypted" scenario "$name" --encrypt; done
+	play backup-places-encrypted scenario --small backup-places --encrypt
 	replay restored-encrypted --nodes 4 --duration 80s --backup --encrypt --odd-keys --faults hail,long-pause,partition,reboot-all,wipe
 }
 

@@ -44,7 +44,7 @@ func (s *sealing) flagsFor(args []string) []string {
 		return []string{"--encrypt-to", s.recipient, "--identity", s.identityFile}
 	case args[0] == "backup" && slices.Contains(args, "--to"):
 		return []string{"--encrypt-to", s.recipient}
-	case args[0] == "restore", args[0] == "backup" && args[1] == "verify":
+	case args[0] == "restore", args[0] == "open", args[0] == "backup" && args[1] == "verify":
 		return []string{"--identity", s.identityFile}
 	}
 	return nil

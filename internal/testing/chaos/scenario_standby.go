@@ -36,7 +36,7 @@ const standbyFaults = 5
 func standbyScript(placeLost bool) Script {
 	settings := []string{"range.merge-after=1s", "range.max-bytes=32KiB", "range.min-bytes=8KiB", "log.max-entries=64", "history.keep=1s"}
 	return Script{nodes: 3, settings: settings, play: func(r *run) error {
-		s := standbyStory{&books{run: r}, &run{cfg: r.cfg, ctx: r.ctx}, filepath.Join(r.cfg.Dir, "backup")}
+		s := standbyStory{&books{run: r}, &run{cfg: r.cfg, ctx: r.ctx, sealing: r.sealing}, filepath.Join(r.cfg.Dir, "backup")}
 		s.standby.cfg.Dir, s.standby.began, s.standby.log = filepath.Join(r.cfg.Dir, "standby"), r.began, r.log
 		r.cleanups = append(r.cleanups, s.standby.close)
 		if err := errors.Join(os.MkdirAll(s.standby.cfg.Dir, 0o755), s.standby.connect(Script{nodes: 4, settings: settings})); err != nil {
