@@ -163,6 +163,7 @@ type flushJob struct {
 	fleeting    map[string]bool
 	// last is the key that was last added. A table that went on from there to far would lie over much that it has nothing for.
 	last, far []byte
+	run       run
 }
 
 func (f *flushJob) write() error {
@@ -207,7 +208,8 @@ func (f *flushJob) add(it buffer.Item) error {
 		return err
 	}
 	value := it.Value()
-	if it.Op() == buffer.Set {
+	f.run.unlooked -= len(key) + len(value)
+	if it.Op() == buffer.Set && (f.run.end == nil || len(value) >= valuefile.CompressedFrom || sameOwner(key, f.last)) {
 		var err error
 		if value, err = f.apart.place(key, value, f.last); err != nil {
 			return err
@@ -220,11 +222,15 @@ func (f *flushJob) add(it buffer.Item) error {
 // cutBefore begins another table if that is due: at a leap, or where the last flush did, unless that makes one far too small or large.
 func (f *flushJob) cutBefore(key []byte) error {
 	target, atCut := int(f.e.tuning.TargetFileSizes[0]), f.cutAt != nil && bytes.Compare(key, f.cutAt) >= 0
-	leaps := f.size >= target/leapsInTable && f.leapsTo(key, target/leapsInTable)
+	apart, err := f.followRun(key)
+	if err != nil {
+		return err
+	}
+	apart = apart && f.size > 0 || f.size >= f.leapBytes() && f.leapsTo(key, f.leapBytes())
 	if atCut {
 		key = f.aimBeyond(key)
 	}
-	if f.enclosing || !leaps && (f.size < target/4 || f.size < target && !atCut) {
+	if f.enclosing || !apart && (f.size < target/4 || f.size < target && !atCut) {
 		return nil
 	}
 	key = bytes.Clone(key)
@@ -237,6 +243,8 @@ func (f *flushJob) cutBefore(key []byte) error {
 
 // leapsInTable is a whole table's size over the least that is cut off, and the least that is worth a cut.
 const leapsInTable = 16
+
+func (f *flushJob) leapBytes() int { return int(f.e.tuning.TargetFileSizes[0]) / leapsInTable }
 
 // leapsTo reports whether the tables have so many bytes between the last key and the next. Keys that are written in order,
 // as by a load or at a journal's tail, thus get tables that lie over nothing, and which Pebble takes in at a low level.

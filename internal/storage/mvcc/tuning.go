@@ -113,6 +113,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	pointread.Prepare(o, timestampIfAny)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.Experimental.LevelMultiplier = 5
+	o.Experimental.IngestSplit = func() bool { return true } // a run's tables often lie in a gap of another
 	o.EnsureDefaults()
 	return o
 }

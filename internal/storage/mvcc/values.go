@@ -79,8 +79,8 @@ func (s *separator) place(stored, value, previous []byte) ([]byte, error) {
 	if err != nil || len(value) < valuefile.CompressedFrom && s.sampleShrinks(value) {
 		return value, nil
 	}
-	w, prefix := s.newest, len(stored)-timestampSize
-	if len(previous) == len(stored) && string(previous[:prefix]) == string(stored[:prefix]) {
+	w := s.newest
+	if sameOwner(stored, previous) {
 		w = s.replaced
 	}
 	p, err := w.Add(stored, value, byte(len(value)-len(v.Value)))
