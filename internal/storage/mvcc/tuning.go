@@ -41,6 +41,9 @@ func (o Options) withDefaults() Options {
 	if o.ValuesInTables == nil {
 		o.ValuesInTables = func() bool { return false }
 	}
+	if trial == "512" {
+		o.ApartFrom = 512
+	}
 	o.ApartFrom = max(cmp.Or(o.ApartFrom, apartFrom), nonceSize+1)
 	if o.Go == nil {
 		o.Go = func(work func()) { work() }
@@ -113,7 +116,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	pointread.Prepare(o, timestampIfAny)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.Experimental.LevelMultiplier = 5
-	o.Experimental.IngestSplit = func() bool { return true } // a run's tables often lie in a gap of another
+	o.Experimental.IngestSplit = func() bool { return trial == "runs" } // a run's tables often lie in a gap of another
 	o.EnsureDefaults()
 	return o
 }
