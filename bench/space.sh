@@ -5,15 +5,15 @@ if [ ! -d $out ]; then
 	mkdir -p $out; export SEAM_TRIAL_OUT=$out
 	timeout -s INT ${LIMIT:-800} bench/job.sh "$@" >$out/job 2>&1 &
 	job=$! began=$SECONDS
-	declare -A cpu io
+	declare -A cpu
 	line() {
-		printf '%s free %s' "$1" $(df -BM --output=avail bin | tail -1)
+		w=$(awk '/pgpgout/{print $2}' /proc/vmstat); printf '%s f%s w%s' "$1" $(df -BG --output=avail bin | tail -1) $(((w - ${was:-0}) / 1000 / $2)); was=$w
 		for n in 1 2 3; do
 			d=$(echo $PWD/bin/bench/data/*/node$n) p=$(pgrep -f "start .*--data $PWD/.*--machine node$n" | head -1)
-			c=$(awk '{print $14+$15}' /proc/$p/stat) w=$(awk '/^write_bytes/{print int($2/1e6)}' /proc/$p/io)
-			printf ' | %s c%d w%d' "$(find $d -type f -printf '%s %P\n' | awk '{k=/VALUES/?"v":/\.sst/?"t":$2~/^(log|raft)/?"l":"o"; s[k]+=$1/2^30} END{printf "t%.1f v%.1f l%.1f o%.1f",s["t"],s["v"],s["l"],s["o"]}')" \
-				$(((c - ${cpu[$p]:-0}) / $2)) $(((w - ${io[$p]:-0}) / $2))
-			cpu[$p]=$c io[$p]=$w
+			c=$(awk '{print $14+$15}' /proc/$p/stat)
+			printf ' | %s c%d' "$(find $d -type f -printf '%s %P\n' | awk '{k=/VALUES/?"v":/\.sst/?"t":$2~/(^|\/)log\//?"l":"o"; s[k]+=$1/2^30} END{printf "t%.1f v%.1f l%.1f o%.1f",s["t"],s["v"],s["l"],s["o"]}')" \
+				$(((c - ${cpu[$p]:-0}) / $2))
+			cpu[$p]=$c
 		done
 		echo
 	} 2>/dev/null
@@ -38,9 +38,9 @@ if [ ! -d $out ]; then
 	wait $job
 	{
 		cat $out/lines $out/engines $out/warnings
-		grep -vE '^ +(loading|running|waiting|verifying)' $out/job | cut -c1-600; grep running $out/job | awk 'NR%3==0' | tail -12; tail -2 $out/job | cut -c1-200
+		grep -vE '^ +(loading|running|waiting|verifying)' $out/job | cut -c1-600; grep running $out/job | tr -s ' ' | cut -c9-; tail -2 $out/job | cut -c1-200
 		for n in 1 2 3; do
-			echo "== cpu $n"; go tool pprof -top -cum -nodecount 400 $out/$n.cpu 2>/dev/null | awk '/Total samples/{print} /internal\/storage|pebble|gcBgMark|gcJob/{sub(/.*\//,"",$6); gsub(/[(*)]/,"",$6); printf "%s %s; ", $4, $6; if (++n==(N==3?90:36)) exit}' N=$n; echo
+			echo "== cpu $n"; go tool pprof -top -cum -nodecount 400 $out/$n.cpu 2>/dev/null | awk '/Total samples/{print} /internal\/storage|pebble|gcBgMark|gcJob/{sub(/.*\//,"",$6); gsub(/[(*)]/,"",$6); printf "%s %s; ", $4, $6; if (++n==(N==3?110:70)) exit}' N=$n; echo
 		done
 		go tool pprof -sample_index=alloc_space -top -nodecount 14 $out/3.allocs 2>/dev/null | awk 'NR>4{sub(/.*\//,"",$6); printf "%s %s %s; ", $1, $2, $6}'
 	} >$out/all

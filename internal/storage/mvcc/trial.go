@@ -33,5 +33,5 @@ func (e *Engine) trialReport() {
 		}
 	}
 	s += fmt.Sprintf(" wal %d direct %d blocks %d slow %d fl %d\n", m.WAL.BytesWritten>>20, e.directReads.Load()/1000, e.tables.BlockReads()/1000, e.lookups.Load()/1000, e.flusher.count.Load())
-	_ = os.WriteFile(dir+"/"+e.disk.PathBase(e.disk.PathDir(e.dir))+".m", []byte(s), 0o644)
+	_ = os.WriteFile(dir+"/"+e.dir[strings.LastIndex(e.dir, "node"):][:5]+".m", []byte(s), 0o644)
 }
