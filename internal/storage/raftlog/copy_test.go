@@ -454,3 +454,33 @@ func FuzzShelves(f *testing.F) {
 		}
 	})
 }
+
+func TestSalvageReadsTheShelves(t *testing.T) {
+	sizes := []int{100, 3000, 9000, 5000, 9000}
+	c := newCopying(t, sizes...)
+	s := c.segments[1]
+	whole, end := c.image(), s.offset(c.end.Load())
+	salvaged := func(im image) (read int) {
+		found, err := ReadStretches(im.disk(t), "log")
+		must(t, err)
+		for _, stretch := range found[0] {
+			must(t, stretch.Each(stretch.First(), func(index uint64, e []byte) bool {
+				if read++; !bytes.Equal(e, entry(1, index, sizes[index-1])) {
+					t.Errorf("entry %d is wrong", index)
+				}
+				return true
+			}))
+		}
+		return read
+	}
+	for at := s.base(); at < end; at += pageBytes {
+		im := whole.clone()
+		if garble(im[c.segmentPath(s.number)][at:], 1); salvaged(im) != len(sizes) {
+			t.Errorf("the page at %d has cost entries", at)
+		}
+	}
+	im := whole.clone()
+	if clear(im[c.segmentPath(s.number)][end-14000:]); salvaged(im) != len(sizes) {
+		t.Error("the last two frames were not read from their copies")
+	}
+}

@@ -14,10 +14,8 @@ func (l *Log) mend(s *segment, shelves []*shelf, content []byte, sound int) (boo
 	if patch == nil && l.opts.Parity != nil && l.mark.tail.segment == s.number {
 		patch = l.mark.tail.patch(content, sound)
 	}
-	for _, h := range shelves {
-		if patch == nil {
-			patch = h.patch(s.number, content, sound)
-		}
+	if patch == nil {
+		patch = patchByShelves(shelves, s.number, content, sound)
 	}
 	if patch == nil {
 		return false, err
@@ -42,6 +40,15 @@ func (l *Log) atEnd(s *segment, shelves []*shelf, patch *logparity.Patch) bool {
 		from = max(from, h.latest.offset)
 	}
 	return int(patch.Offset)/pageBytes >= from/pageBytes
+}
+
+func patchByShelves(shelves []*shelf, segment uint64, content []byte, sound int) *logparity.Patch {
+	for _, h := range shelves {
+		if patch := h.patch(segment, content, sound); patch != nil {
+			return patch
+		}
+	}
+	return nil
 }
 
 // patch is the copied frame, if that is the first bad one, or else one page by the copy's parity.

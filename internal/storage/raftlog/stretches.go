@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -9,6 +10,8 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/seamkv/seam/internal/storage/logparity"
 )
 
 // A salvage reads whatever frames are sound. A lost frame may have replaced any entry before it, so the frames on
@@ -23,6 +26,7 @@ type Stretch struct {
 	log     *Log
 	entries []written
 	files   []*segment
+	patches map[uint64][]*logparity.Patch
 }
 
 // First and Last are the indexes of its entries.
@@ -49,6 +53,13 @@ func (s *Stretch) Each(from uint64, visit func(index uint64, entry []byte) bool)
 		if _, err := file.ReadAt(d.rest, in.offset(w.position)); err != nil && err != io.EOF {
 			return errors.Join(err, file.Close())
 		}
+		for _, p := range s.patches[in.number] {
+			if lead := p.Offset - int64(w.position-in.start); lead >= 0 {
+				copy(d.rest[min(lead, int64(len(d.rest))):], p.Bytes)
+			} else {
+				copy(d.rest, p.Bytes[min(-lead, int64(len(p.Bytes))):])
+			}
+		}
 		if checksum(d.rest) == w.checksum && !visit(w.index, d.bytes()) {
 			break
 		}
@@ -58,7 +69,7 @@ func (s *Stretch) Each(from uint64, visit func(index uint64, entry []byte) bool)
 
 // ReadStretches returns all that can be read of the log in dir, by the store that wrote it. It writes nothing.
 func ReadStretches(disk vfs.FS, dir string) (map[uint64][]*Stretch, error) {
-	g := &gleaner{log: newLog(disk, dir, Options{}), found: map[uint64][]*Stretch{}, replay: newReplay()}
+	g := &gleaner{log: newLog(disk, dir, Options{}), found: map[uint64][]*Stretch{}, patches: map[uint64][]*logparity.Patch{}, replay: newReplay()}
 	numbers, err := g.log.listSegments()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -75,7 +86,7 @@ func ReadStretches(disk vfs.FS, dir string) (map[uint64][]*Stretch, error) {
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, err
 		}
-		g.read(number, content[min((&segment{number: number}).base(), int64(len(content))):])
+		g.read(number, content)
 	}
 	g.restart()
 	return g.found, nil
@@ -85,18 +96,31 @@ func ReadStretches(disk vfs.FS, dir string) (map[uint64][]*Stretch, error) {
 type gleaner struct {
 	log   *Log
 	found map[uint64][]*Stretch
+	// patches has what was rebuilt, by segment.
+	patches map[uint64][]*logparity.Patch
 	// These are of the present run, which ends at end.
 	replay *replay
 	files  []*segment
 	end    uint64
 }
 
-func (g *gleaner) read(number uint64, content []byte) {
+// read takes a whole file. Its shelves make up for a bad frame where they can, as they do for a start.
+func (g *gleaner) read(number uint64, file []byte) {
+	s := &segment{number: number}
+	front, content := file[:min(s.base(), int64(len(file)))], file[min(s.base(), int64(len(file))):]
+	shelves := s.readShelves(front)
 	for rest := content; len(rest) > 0; {
 		h, ok := parseHeader(rest, number)
 		var records []byte
 		if ok = ok && h.version == formatVersion; ok {
 			records, ok = h.payload(rest)
+		}
+		if !ok {
+			if patch := patchByShelves(shelves, number, content, len(content)-len(rest)); patch != nil && !bytes.HasPrefix(content[patch.Offset:], patch.Bytes) {
+				copy(content[patch.Offset:], patch.Bytes)
+				g.patches[number] = append(g.patches[number], patch)
+				continue
+			}
 		}
 		alone := newReplay() // it shows whose the frame is, and that all of it can be replayed
 		if !ok || alone.apply(records, h.position+headerBytes) != nil {
@@ -132,7 +156,7 @@ func (g *gleaner) take(id uint64) {
 		for n < len(live) && live[n].index == live[n-1].index+1 {
 			n++
 		}
-		s := &Stretch{Range: id, Commit: h.meta.Commit, log: g.log, entries: live[:n], files: g.files}
+		s := &Stretch{Range: id, Commit: h.meta.Commit, log: g.log, entries: live[:n], files: g.files, patches: g.patches}
 		if base.index+1 == s.First() {
 			s.TermBefore = base.term
 		}
