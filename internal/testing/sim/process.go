@@ -107,7 +107,8 @@ func (n *Node) start(halted []*store.ReplicaError) {
 	}
 	p.versions = storeenv.Versions{Newest: cmp.Or(n.build, c.config.Build, version.Newest), Cluster: p.clusterVersion}
 	config.Versions, config.Counted, config.OnEarlyDrop = p.versions, n.folder().Counted, c.noteEarlyDrop
-	config.ApartFrom = 1 // the values are tiny
+	// The values are tiny. Each start draws the line anew, so a store comes to have them in value files and in tables, side by side.
+	config.ApartFrom = [...]int{1, 1, 20, 1 << 20}[config.Seed>>8%4]
 	if c.config.UnevenWorkers {
 		config.Workers = 1 + int(config.Seed%3)
 		config.AlwaysLate = config.Seed%2 == 0
