@@ -20,7 +20,7 @@ if [ ! -d $out ]; then
 	engines() { echo "== $1"; cat $out/*.m; }
 	until grep -q running $out/job || ! kill -0 $job; do sleep 1; done
 	{ line "loaded $((SECONDS - began))" $((SECONDS - began)); } >$out/lines; engines loaded >$out/engines
-	every=${EVERY:-20} from=$SECONDS
+	first=$(date +%s) every=${EVERY:-20} from=$SECONDS
 	for ((t = every; t <= ${TRAFFIC:-360}; t += every)); do
 		kill -0 $job || break
 		if [ $t = ${PROFILE_AT:-240} ]; then
@@ -38,7 +38,8 @@ if [ ! -d $out ]; then
 	wait $job
 	{
 		cat $out/lines $out/engines $out/warnings
-		grep -vE '^ +(loading|running|waiting|verifying)' $out/job | cut -c1-600; grep running $out/job | tr -s ' ' | cut -c9-; tail -2 $out/job | cut -c1-200
+		python3 bench/spans.py $out $first $((first + ${TRAFFIC:-360}))
+		grep -vE '^ +(loading|running|waiting|verifying)' $out/job | cut -c1-600; grep running $out/job | awk '{printf "%s %s %s/%s f%s; ", $3, $4, $8, $10, $12}'; tail -2 $out/job | cut -c1-200
 		for n in 1 2 3; do
 			echo "== cpu $n"; go tool pprof -top -cum -nodecount 400 $out/$n.cpu 2>/dev/null | awk '/Total samples/{print} /internal\/storage|pebble|gcBgMark|gcJob/{sub(/.*\//,"",$6); gsub(/[(*)]/,"",$6); printf "%s %s; ", $4, $6; if (++n==(N==3?110:70)) exit}' N=$n; echo
 		done

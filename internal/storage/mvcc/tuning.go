@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"github.com/seamkv/seam/internal/storage/trialspan"
 	"log/slog"
 	"math"
 	"runtime"
@@ -91,6 +92,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				e.noteReshaped()
+				trialspan.Note("C", time.Now().Add(-info.TotalDuration))
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()
 				} else if errors.Is(info.Err, syscall.ENOSPC) {
@@ -129,6 +131,7 @@ func compactionsAtOnce(sublevels int) int {
 
 // flushEnded is called for one flush at a time, once readers have been given the new tables.
 func (e *Engine) flushEnded(info pebble.FlushInfo) {
+	trialspan.Note("P", time.Now().Add(-info.TotalDuration))
 	if info.Err != nil && info.Ingest {
 		e.ingestFlushFailed(info)
 	}

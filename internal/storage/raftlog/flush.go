@@ -2,7 +2,9 @@ package raftlog
 
 import (
 	"fmt"
+	"github.com/seamkv/seam/internal/storage/trialspan"
 	"slices"
+	"time"
 )
 
 const (
@@ -120,6 +122,7 @@ func (l *Log) flushOnce() error {
 		offset := s.offset(f.position)
 		f.bytes = padToPage(f.bytes, offset)
 		var err error
+		began := time.Now()
 		if copied {
 			err = s.writeTwice(f.bytes, offset, l.copier.lay(s, unpadded, sequence, &l.mark.tail), sequence)
 		} else if err = s.write(f.bytes, offset); err == nil {
@@ -129,6 +132,7 @@ func (l *Log) flushOnce() error {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
 			return l.failure
 		}
+		trialspan.Note("S", began)
 		l.sequence.Store(sequence)
 		if l.opts.Synced != nil {
 			l.opts.Synced(sequence)
