@@ -23,3 +23,7 @@ print(" ".join(f"{k} n{len(v)} sum{sum(v)/1e6:.0f}s max{max(v)/1e6:.1f}" for k, 
 for s, n in time.most_common(12):
     v = sorted(by[s]) or [0]
     print("".join(k for i, k in enumerate(kinds) if s >> i & 1) or "-", f"{100*n/len(state):.0f}%", *(f"{v[int(len(v)*q)]/1000:.1f}" for q in (0.5, 0.9, 0.99, 0.999)))
+for way in range(3):
+    for label, wanted in ("all", 0), ("F", 1), ("C", 2):
+        v = sorted(took for at, took in syncs if (at + lo) // 8000 % 3 == way and state[at] & wanted == wanted) or [0]
+        print("way", way, label, len(v), *(f"{v[int(len(v)*q)]/1000:.1f}" for q in (0.5, 0.9, 0.99, 0.999)), f"over3ms {sum(t for t in v if t > 3000)/3e6:.1f}s")

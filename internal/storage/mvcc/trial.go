@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"github.com/seamkv/seam/internal/storage/trialspan"
 	"os"
 	"strings"
 	"time"
@@ -25,6 +26,9 @@ func (e *Engine) trialReport() {
 		return
 	}
 	trialAt = time.Now()
+	if _, err := os.Stat(dir + "/lines"); err == nil {
+		trialspan.On.Store(true)
+	}
 	m, g := e.db.Metrics(), &e.gathering
 	s := fmt.Sprintf("val %d n%d w%d dead %d spared %d zomb %d L0x%d", e.values.Bytes()>>20, e.values.Count(), e.values.WrittenBytes()>>20, g.dead.Load()>>20, g.spared.Load()>>20, (m.Table.ZombieSize+m.Table.ObsoleteSize)>>20, e.sublevels())
 	for i, l := range m.Levels {

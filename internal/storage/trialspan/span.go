@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,4 +27,29 @@ func Note(kind string, began time.Time) {
 		fmt.Fprintln(out, kind, began.UnixMicro(), took.Microseconds())
 		mu.Unlock()
 	}
+}
+
+// On is set once the load has ended.
+var On atomic.Bool
+
+// Way changes every eight seconds.
+func Way() int64 {
+	if !On.Load() {
+		return 0
+	}
+	return time.Now().Unix() / 8 % 3
+}
+
+var next time.Time
+
+// Pace spaces a node's pieces.
+func Pace() {
+	mu.Lock()
+	if time.Until(next) < -time.Millisecond {
+		next = time.Now()
+	}
+	at := next
+	next = next.Add(1300 * time.Microsecond)
+	mu.Unlock()
+	time.Sleep(time.Until(at))
 }
