@@ -10,8 +10,8 @@ if [ ! -d $out ]; then
 		w=$(awk '/pgpgout/{print $2}' /proc/vmstat); printf '%s f%s w%s' "$1" $(df -BG --output=avail bin | tail -1) $(((w - ${was:-0}) / 1000 / $2)); was=$w
 		for n in 1 2 3; do
 			d=$(echo $PWD/bin/bench/data/*/node$n) p=$(pgrep -f "start .*--data $PWD/.*--machine node$n" | head -1)
-			c=$(awk '{print $14+$15}' /proc/$p/stat)
-			printf ' | %s c%d' "$(find $d -type f -printf '%s %P\n' | awk '{k=/VALUES/?"v":/\.sst/?"t":$2~/(^|\/)log\//?"l":"o"; s[k]+=$1/2^30} END{printf "t%.1f v%.1f l%.1f o%.1f",s["t"],s["v"],s["l"],s["o"]}')" \
+			p=${p:-0}; c=$(awk '{print $14+$15}' /proc/$p/stat); c=${c:-0}
+			printf ' | %s c%d' "$(find $d -type f -printf '%s %P\n' | awk -v S=${SCALE:-1} '{k=/VALUES/?"v":/\.sst/?"t":$2~/(^|\/)log\//?"l":"o"; s[k]+=$1/2^30*S} END{printf "t%.1f v%.1f l%.1f o%.1f",s["t"],s["v"],s["l"],s["o"]}')" \
 				$(((c - ${cpu[$p]:-0}) / $2))
 			cpu[$p]=$c
 		done

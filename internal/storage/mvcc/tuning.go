@@ -7,7 +7,9 @@ import (
 	"github.com/seamkv/seam/internal/storage/trialspan"
 	"log/slog"
 	"math"
+	"os"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,6 +32,9 @@ const (
 
 func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
+	if n, _ := strconv.Atoi(os.Getenv("SEAM_TRIAL_SCALE")); n > 0 {
+		o.MemTableBytes = 128 << 20 / int64(n)
+	}
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 1<<20), 32<<10)
 	o.packTableBytes = cmp.Or(o.packTableBytes, max(o.MemTableBytes/8, min(o.MemTableBytes, 256<<10)))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
