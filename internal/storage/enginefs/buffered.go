@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/seamkv/seam/internal/storage/trialspan"
 )
 
 const (
@@ -66,16 +65,7 @@ type tableWriter struct {
 
 func (f *tableWriter) Write(p []byte) (int, error) {
 	f.size += int64(len(p))
-	before := f.size - int64(len(p)+f.w.Buffered())
-	n, err := f.w.Write(p)
-	if given := f.size - int64(f.w.Buffered()); err == nil && given > before && trialspan.Way() > 0 {
-		if trialspan.Way() == 2 {
-			trialspan.Pace()
-		}
-		f.syncAt = given
-		_, err = f.File.SyncTo(given)
-	}
-	return n, err
+	return f.w.Write(p)
 }
 
 func (f *tableWriter) Sync() error     { return f.afterFlush(f.File.Sync) }

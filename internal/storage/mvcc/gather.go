@@ -6,11 +6,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"github.com/seamkv/seam/internal/storage/trialspan"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -337,7 +335,6 @@ func (e *Engine) tally(ctx context.Context) (files []*usage, err error) {
 
 // emptyPiece moves the next live values of the round's files, and retires those that it has passed the last of.
 func (e *Engine) emptyPiece(ctx context.Context) (err error) {
-	defer trialspan.Note("G", time.Now())
 	g, p := &e.gathering, &piece{e: e, copies: e.values.NewWriter()}
 	defer p.discard()
 	byNumber, first, last := map[uint32]*usage{}, g.chosen[0].first, g.chosen[0].last

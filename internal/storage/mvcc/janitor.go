@@ -79,7 +79,6 @@ func (j *janitor) tidy() {
 // away from requests: it may take a while.
 func (e *Engine) Tidy() {
 	e.space.tidy()
-	e.trialReport()
 	e.fs.Backoff.End(false)
 	e.tables.Refresh(e.db)
 	e.cache.Yield(e.tables.SummaryBytes())

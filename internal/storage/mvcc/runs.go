@@ -29,7 +29,7 @@ func (f *flushJob) followRun(key []byte) (cut bool, err error) {
 	if r.end != nil && bytes.Compare(key, r.end) >= 0 {
 		*r, cut = run{}, true
 	}
-	if r.end == nil && r.unlooked <= 0 && key[0] == dataPrefix && !f.enclosing && trial == "runs" {
+	if r.end == nil && r.unlooked <= 0 && key[0] == dataPrefix && !f.enclosing {
 		if err = f.lookForRun(key); r.end != nil && r.head == nil {
 			cut = true
 		}

@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/seamkv/seam/internal/storage/trialspan"
 	"log/slog"
 	"math"
-	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,9 +29,6 @@ const (
 
 func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
-	if n, _ := strconv.Atoi(os.Getenv("SEAM_TRIAL_SCALE")); n > 0 {
-		o.MemTableBytes = 128 << 20 / int64(n)
-	}
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 1<<20), 32<<10)
 	o.packTableBytes = cmp.Or(o.packTableBytes, max(o.MemTableBytes/8, min(o.MemTableBytes, 256<<10)))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
@@ -46,9 +40,6 @@ func (o Options) withDefaults() Options {
 	}
 	if o.ValuesInTables == nil {
 		o.ValuesInTables = func() bool { return false }
-	}
-	if trial == "512" {
-		o.ApartFrom = 512
 	}
 	o.ApartFrom = max(cmp.Or(o.ApartFrom, apartFrom), nonceSize+1)
 	if o.Go == nil {
@@ -97,7 +88,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				e.noteReshaped()
-				trialspan.Note("C", time.Now().Add(-info.TotalDuration))
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()
 				} else if errors.Is(info.Err, syscall.ENOSPC) {
@@ -123,7 +113,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	pointread.Prepare(o, timestampIfAny)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
 	o.Experimental.LevelMultiplier = 5
-	o.Experimental.IngestSplit = func() bool { return trial == "runs" } // a run's tables often lie in a gap of another
+	o.Experimental.IngestSplit = func() bool { return true } // a run's tables often lie in a gap of another
 	o.EnsureDefaults()
 	return o
 }
@@ -136,7 +126,6 @@ func compactionsAtOnce(sublevels int) int {
 
 // flushEnded is called for one flush at a time, once readers have been given the new tables.
 func (e *Engine) flushEnded(info pebble.FlushInfo) {
-	trialspan.Note("P", time.Now().Add(-info.TotalDuration))
 	if info.Err != nil && info.Ingest {
 		e.ingestFlushFailed(info)
 	}

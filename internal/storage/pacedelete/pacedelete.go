@@ -6,7 +6,6 @@
 package pacedelete
 
 import (
-	"github.com/seamkv/seam/internal/storage/trialspan"
 	"os"
 	"sync"
 	"time"
@@ -104,7 +103,6 @@ func (fs *FS) shrink(d doomed) {
 		}
 		time.Sleep(closeTimeout / 100)
 	}
-	defer trialspan.Note("D", time.Now())
 	for size := d.size - stepBytes; size > 0 && fs.hasRoom(d.Name()) && d.Truncate(size) == nil && d.Sync() == nil; size -= stepBytes {
 		time.Sleep(rest)
 	}

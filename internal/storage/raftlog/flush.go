@@ -2,9 +2,7 @@ package raftlog
 
 import (
 	"fmt"
-	"github.com/seamkv/seam/internal/storage/trialspan"
 	"slices"
-	"time"
 )
 
 const (
@@ -122,7 +120,6 @@ func (l *Log) flushOnce() error {
 		offset := s.offset(f.position)
 		f.bytes = padToPage(f.bytes, offset)
 		var err error
-		began := time.Now()
 		if copied {
 			err = s.writeTwice(f.bytes, offset, l.copier.lay(s, unpadded, sequence, &l.mark.tail), sequence)
 		} else if err = s.write(f.bytes, offset); err == nil {
@@ -132,7 +129,6 @@ func (l *Log) flushOnce() error {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
 			return l.failure
 		}
-		trialspan.Note("S", began)
 		l.sequence.Store(sequence)
 		if l.opts.Synced != nil {
 			l.opts.Synced(sequence)
