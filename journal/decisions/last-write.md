@@ -36,7 +36,7 @@ Only the first and the last were built with their recovery.
 
 ## The design
 
-A segment of format 7 begins with two *shelves*, of up to 256 KiB each, which take the copies in turn. A copy ends with the parity of the whole segment so far, as the mark does.
+A segment of format 7 begins with two *shelves*, of up to 512 KiB each, which take the copies in turn. A copy ends with the parity of the whole segment so far, as the mark does.
 Each sector of a shelf has a label with the frame's sequence, and a checksum that includes its file and offset. A start finds the last sound frame, and looks at the next one's shelf:
 
 | it finds | it | why that is safe |

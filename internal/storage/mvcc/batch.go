@@ -309,10 +309,12 @@ func (b *Batch) survey(lower, upper []byte) (stored [][]byte, size, whole int64,
 	if err != nil {
 		return nil, 0, 0, err
 	}
+	var inPlaces int64
 	for ok := it.First(); ok && len(stored) <= maxPointClear; ok = it.Next() {
 		stored = append(stored, bytes.Clone(it.Key()))
 		value, inPlace := it.sizes()
-		if size += int64(len(it.Key()) + inPlace); value >= b.e.opts.ApartFrom {
+		inPlaces += int64(inPlace)
+		if size += int64(len(it.Key()) + inPlace); it.mayBeApart(value, b.e.opts.ApartFrom) {
 			whole += int64(value)
 		}
 	}
@@ -320,7 +322,8 @@ func (b *Batch) survey(lower, upper []byte) (stored [][]byte, size, whole int64,
 		return stored, size, whole, err
 	}
 	onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)
-	// An entry takes at least leastEntryBytes of a table, however well its key is compressed.
+	// An entry takes at least leastEntryBytes of a table, however well its key is compressed, and seldom under half of its value.
 	const leastEntryBytes = 8
-	return stored, max(size, int64(onDisk)), whole + whole/int64(len(stored))*int64(onDisk/leastEntryBytes), err
+	entries := int64(onDisk) / max(leastEntryBytes, inPlaces/int64(len(stored))/2)
+	return stored, max(size, int64(onDisk)), whole + whole/int64(len(stored))*entries, err
 }

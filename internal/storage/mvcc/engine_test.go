@@ -228,7 +228,7 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 			check(t, e.Reclaim(t.Context()))
 			e.Tidy()
 			e.Tidy()
-			if left := e.Metrics().TableBytes; left > c.leftKeys*150+4096 {
+			if left := e.Metrics().TableBytes; left > c.leftKeys*150+8192 { // a table of receipts takes over 1,000
 				t.Errorf("%d keys take %d bytes", c.leftKeys, left)
 			}
 			equal(t, e.Overloaded(), false)

@@ -209,7 +209,7 @@ func (f *flushJob) add(it buffer.Item) error {
 	}
 	value := it.Value()
 	f.run.unlooked -= len(key) + len(value)
-	if it.Op() == buffer.Set && (f.run.end == nil || len(value) >= valuefile.CompressedFrom || sameOwner(key, f.last)) {
+	if it.Op() == buffer.Set && (f.run.end == nil || len(value) >= apartInRunsFrom || sameOwner(key, f.last)) {
 		var err error
 		if value, err = f.apart.place(key, value, f.last); err != nil {
 			return err
@@ -222,11 +222,12 @@ func (f *flushJob) add(it buffer.Item) error {
 // cutBefore begins another table if that is due: at a leap, or where the last flush did, unless that makes one far too small or large.
 func (f *flushJob) cutBefore(key []byte) error {
 	target, atCut := int(f.e.tuning.TargetFileSizes[0]), f.cutAt != nil && bytes.Compare(key, f.cutAt) >= 0
-	apart, err := f.followRun(key)
+	leaps := f.size >= f.leapBytes() && f.leapsTo(key, f.leapBytes())
+	apart, err := f.followRun(key, leaps)
 	if err != nil {
 		return err
 	}
-	apart = apart && f.size > 0 || f.size >= f.leapBytes() && f.leapsTo(key, f.leapBytes())
+	apart = leaps || apart && f.size > 0
 	if atCut {
 		key = f.aimBeyond(key)
 	}
@@ -235,6 +236,19 @@ func (f *flushJob) cutBefore(key []byte) error {
 	}
 	key = bytes.Clone(key)
 	f.cuts = append(f.cuts, key)
+	// Deletions in a leap get a table of their own, which can be compacted without the keys before them.
+	for span := range f.cursor.RangeDeleted().Spans {
+		if apart && bytes.Compare(f.last, span.Start) < 0 && bytes.Compare(f.from, span.Start) < 0 && bytes.Compare(span.Start, key) < 0 {
+			if err := f.cut(span.Start); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	return f.cut(key)
+}
+
+func (f *flushJob) cut(key []byte) error {
 	if err := f.end(key); err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ const (
 	// Each flush scatters its values over the keys, so a span's come to lie in ever more files. A file is thin if it has
 	// under one part in thinShare of each stretch of values that it is in. Thin files are joined as small ones are.
 	thinShare, stretchesPerFile = 256, 16
-	// So many more files are worth a tally, or an eighth of them all if that is more.
+	// So many more files are worth a tally, or an eighth of them all, or as many as the tables that it reads would fill.
 	manyFiles = 128
 )
 
@@ -141,6 +141,7 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 		return nil
 	}
 	all, _ := e.space.weighTables()
+	tables := all - e.values.Bytes()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	u, quiet := usualUrge, written-g.written <= e.opts.MemTableBytes/8
@@ -162,7 +163,7 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 		dead -= g.spared.Load()
 	}
 	enough := max(all/urges[u].tallyAt, e.opts.MemTableBytes/256)
-	cluttered := len(g.chosen) == 0 && files >= g.files.Load()+max(manyFiles, files/8)
+	cluttered := len(g.chosen) == 0 && files >= g.files.Load()+max(manyFiles, files/8, tables/e.opts.valueFileBytes())
 	if min(dead, e.values.Bytes()) >= enough || cluttered {
 		if err := e.choose(ctx, u); err != nil {
 			return err

@@ -46,10 +46,11 @@ type Garbage struct {
 	changes buffer.Changes
 	// exported is what the entries would take in an export.
 	exported int64
-	// inPlace is what the tables have for the value that the pass is on.
+	// inPlace is what the tables have for the value that the pass is on, and apart whether that may be in a value file.
 	inPlace int
+	apart   bool
 	extent  removal
-	// values is the size of those that are apartFrom or larger, and so may be in value files.
+	// values is the size of all that may be.
 	values    int64
 	apartFrom int
 	// deleted is set if it has the last value of a key.
@@ -70,7 +71,7 @@ func (g *Garbage) remove(op buffer.Op, hash uint64, stored []byte, valueSize int
 	g.changes.Add(op, hash, stored, binary.AppendUvarint(size[:0], uint64(inTables)))
 	g.extent.bytes += int64(inTables)
 	g.exported += entrySize(len(stored), valueSize)
-	if valueSize >= g.apartFrom {
+	if g.apart && valueSize > nonceSize {
 		g.values += int64(valueSize)
 	}
 }
@@ -136,6 +137,7 @@ func (v *View) Tally() Tally {
 func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
 	stored, size := it.Key(), 0
 	size, g.inPlace = it.sizes()
+	g.apart = it.mayBeApart(size, g.apartFrom)
 	e, err := parseEntry(stored)
 	if err != nil {
 		return err

@@ -110,13 +110,10 @@ func (i *Import) add(chunk []byte) error {
 
 func (i *Import) spilled() bool { return len(i.tables) > 0 }
 
-// An entry of leastImportedApart bytes is within ImportBytes though it takes a pointer and a checksum more.
-const leastImportedApart = 192
-
-// write leaves the first values in the tables, or each small range would make a small file.
+// write leaves small values in the tables, as a run does. The first values stay too, or each small range would make a small file.
 func (i *Import) write(stored, value []byte) (err error) {
 	size := int64(len(stored) + len(value))
-	if i.spilledBytes += size; size >= leastImportedApart && i.spilledBytes > max(i.e.opts.valueFileBytes()/16, 256<<10) {
+	if i.spilledBytes += size; len(value) >= apartInRunsFrom && i.spilledBytes > max(i.e.opts.valueFileBytes()/16, 256<<10) {
 		if value, err = i.apart.place(stored, value, nil); err != nil {
 			return err
 		}

@@ -155,6 +155,16 @@ func (it *iterator) sizes() (whole, inPlace int) {
 	return len(value), len(value)
 }
 
+// mayBeApart reports whether its value, of that size, is in a value file, or is in a buffer and large enough for one.
+func (it *iterator) mayBeApart(size, apartFrom int) bool {
+	if it.layer < len(it.layers) {
+		return size >= apartFrom
+	}
+	value, _ := it.inPlace()
+	_, ok := pointerIn(it.key, value)
+	return ok
+}
+
 func (it *iterator) size() int {
 	whole, _ := it.sizes()
 	return whole

@@ -176,7 +176,7 @@ func TestRecoveryNeedsNoLogOnceItHasBegunAnother(t *testing.T) {
 
 // cutUnderAClear cuts a table where a buffer has a deletion. If that were in a memtable, Pebble would log the cut as it does an ingest.
 func cutUnderAClear(t *testing.T, e *Engine, begin func()) {
-	for _, prefixes := range []string{"az", "m"} {
+	for _, prefixes := range []string{"m", "az"} {
 		for _, prefix := range prefixes {
 			fill(t, e, string(prefix), maxPointClear+1, 1)
 		}

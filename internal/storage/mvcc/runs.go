@@ -24,12 +24,12 @@ type run struct {
 const runDensity = 8
 
 // followRun is called for each key in turn, and reports whether a table must begin with it.
-func (f *flushJob) followRun(key []byte) (cut bool, err error) {
+func (f *flushJob) followRun(key []byte, leaps bool) (cut bool, err error) {
 	r := &f.run
 	if r.end != nil && bytes.Compare(key, r.end) >= 0 {
 		*r, cut = run{}, true
 	}
-	if r.end == nil && r.unlooked <= 0 && key[0] == dataPrefix && !f.enclosing {
+	if r.end == nil && (leaps || r.unlooked <= 0) && key[0] == dataPrefix && !f.enclosing {
 		if err = f.lookForRun(key); r.end != nil && r.head == nil {
 			cut = true
 		}

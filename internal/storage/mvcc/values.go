@@ -21,6 +21,9 @@ import (
 // apartFrom is the size from which a version is worth a pointer, which takes 12 bytes.
 const apartFrom = 64
 
+// apartInRunsFrom takes its place where keys come in order (runs.go).
+const apartInRunsFrom = 512
+
 // valueFileBytes is so small that a nearly full disk has room to copy one.
 func (o Options) valueFileBytes() int64 {
 	size := o.MemTableBytes / 2

@@ -172,7 +172,7 @@ func TestDeadValuesAreFreedAfterARestart(t *testing.T) {
 func TestInstallFreesTheValuesThatItReplaces(t *testing.T) {
 	t.Parallel()
 	e := openEngine(t, vfs.NewMem())
-	putNoise(t, e, 5000, 1, 1, 500)
+	putNoise(t, e, 5000, 1, 1, 520)
 	before := e.Metrics().ValueBytes
 	installWithMeta(t, e, sender(t, sizes["large"]), "n")
 	check(t, e.Reclaim(t.Context()))
@@ -191,7 +191,7 @@ func receiveIn(t *testing.T, e *Engine, from *View, dir string) *Import {
 
 func TestImportKeepsItsValuesApartWithinItsRoom(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{leastImportedApart - 28, 5000} {
+	for _, size := range []int{apartInRunsFrom, 5000} {
 		source, disk := openEngine(t, vfs.NewMem()), vfs.NewMem()
 		e := openEngine(t, disk)
 		putNoise(t, source, 2<<20/size, 1, 1, size)

@@ -29,7 +29,7 @@ const (
 	sectorBytes  = 512
 	labelAt      = sectorBytes - 24
 	leastShelf   = 2 * pageBytes
-	largestShelf = 256 << 10
+	largestShelf = 512 << 10 // what gathers during a slow sync should fit, or it would take three more
 	// leastShelved is the smallest file that has shelves, and shelvesInFile how many would fill a larger one.
 	leastShelved, shelvesInFile = 64 << 10, 32
 
