@@ -7,7 +7,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sort"
 	"sync"
 	"syscall"
 )
@@ -30,32 +29,59 @@ type removal struct {
 	bytes        int64
 }
 
-// removals is the deleted data that may still be on the disk.
+// removals is the deleted data that may still be on the disk. Each span is judged by itself: joined
+// to a wide one with little in it, a dense one would have the whole of that written anew.
 type removals struct {
 	mu      sync.Mutex
-	list    []removal // sorted, and apart from each other
+	spans   map[[2]string]int64
 	bytes   int64
 	written int64 // to the engine, at the last call of take
 	waited  int   // the calls of take since there was enough
 }
 
+// maxRemovals bounds their memory. Beyond it neighbors are joined in pairs.
+const maxRemovals = 1 << 16
+
 func (rs *removals) add(r removal) {
+	if r.bytes == 0 {
+		return
+	}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	rs.bytes += r.bytes
-	from := sort.Search(len(rs.list), func(i int) bool { return bytes.Compare(rs.list[i].upper, r.lower) >= 0 })
-	to := from
-	for ; to < len(rs.list) && bytes.Compare(rs.list[to].lower, r.upper) <= 0; to++ {
-		old := rs.list[to]
-		if bytes.Compare(old.lower, r.lower) < 0 {
-			r.lower = old.lower
+	if len(rs.spans) >= maxRemovals {
+		for pair := range slices.Chunk(rs.drain(), 2) {
+			rs.note(pair[0].join(pair[1:]...))
 		}
-		if bytes.Compare(old.upper, r.upper) > 0 {
-			r.upper = old.upper
-		}
-		r.bytes += old.bytes
 	}
-	rs.list = slices.Replace(rs.list, from, to, r)
+	rs.note(r)
+}
+
+func (rs *removals) note(r removal) {
+	if rs.spans == nil {
+		rs.spans = map[[2]string]int64{}
+	}
+	rs.spans[[2]string{string(r.lower), string(r.upper)}] += r.bytes
+	rs.bytes += r.bytes
+}
+
+// drain returns them all, by their lower ends.
+func (rs *removals) drain() (list []removal) {
+	for span, size := range rs.spans {
+		list = append(list, removal{[]byte(span[0]), []byte(span[1]), size})
+	}
+	slices.SortFunc(list, func(a, b removal) int {
+		return cmp.Or(bytes.Compare(a.lower, b.lower), bytes.Compare(a.upper, b.upper))
+	})
+	rs.spans, rs.bytes = nil, 0
+	return list
+}
+
+// join takes removals that begin no earlier.
+func (r removal) join(later ...removal) removal {
+	for _, l := range later {
+		r.upper, r.bytes = greater(r.upper, l.upper), r.bytes+l.bytes
+	}
+	return r
 }
 
 // take empties the list if it has reached a size, and no more than quiet bytes
@@ -70,9 +96,8 @@ func (rs *removals) take(enough, written, quiet int64, waits int) []removal {
 	if rs.waited++; busy && rs.waited <= waits {
 		return nil
 	}
-	list := rs.list
-	rs.list, rs.bytes, rs.waited = nil, 0, 0
-	return list
+	rs.waited = 0
+	return rs.drain()
 }
 
 // Reclaim compacts the spans from which much was deleted, and prepares memory. It blocks
@@ -140,18 +165,27 @@ func (s *space) recallRemovals() error {
 // compact puts back the removals that are less than one part in share of their spans, and
 // what is left of those that fail. The others may yet make room for these.
 func (s *space) compact(ctx context.Context, rs *removals, taken []removal, share int64) (first error) {
-	if len(taken) > 0 {
-		first = s.e.flush() // for the deletions
-	}
+	var due []removal
 	for _, r := range taken {
 		onDisk, err := s.e.db.EstimateDiskUsage(r.lower, r.upper)
-		if err == nil && r.bytes >= int64(onDisk)/share {
-			if r, err = s.compactInPieces(ctx, r); err == nil {
-				continue
-			}
-		}
-		if rs.add(r); !errors.Is(err, errTablesHeld) {
+		switch last := len(due) - 1; {
+		case err != nil || r.bytes < int64(onDisk)/share:
+			rs.add(r)
 			first = cmp.Or(first, err)
+		case last >= 0 && bytes.Compare(r.lower, due[last].upper) <= 0: // or a table that they share would be written for each
+			due[last] = due[last].join(r)
+		default:
+			due = append(due, r)
+		}
+	}
+	if len(due) > 0 {
+		first = cmp.Or(first, s.e.flush()) // for the deletions
+	}
+	for _, r := range due {
+		if left, err := s.compactInPieces(ctx, r); err != nil {
+			if rs.add(left); !errors.Is(err, errTablesHeld) {
+				first = cmp.Or(first, err)
+			}
 		}
 	}
 	return first

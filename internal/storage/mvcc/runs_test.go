@@ -80,3 +80,36 @@ func TestJournalIsWrittenOnceAndFreedWithNoCopying(t *testing.T) {
 		holds("a", i, ts)
 	}
 }
+
+// A node that joins clears the first range, which then has every key, and little in it.
+func TestReclaimWritesOnlyWhereMuchWasDeleted(t *testing.T) {
+	t.Parallel()
+	e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 1 << 20}))
+	defer e.Close()
+	fill(t, e, "k", 10, 1)
+	b := e.NewBatch()
+	check(t, errors.Join(b.Clear(everything), b.Commit()))
+	fill(t, e, "k", 100_000, 2)
+	fill(t, e, "z", 10_000, 2)
+	check(t, e.flush())
+	putNoise(t, e, 100_000, 100, 3, 10) // these lie over all the rest
+	before := e.Metrics()
+	check(t, errors.Join(b.Clear(span("z", "zz")), b.Commit(), e.Reclaim(t.Context()), e.Reclaim(t.Context())))
+	after := e.Metrics()
+	if after.TableBytes > before.TableBytes-1_000_000 || after.WrittenBytes > before.WrittenBytes+before.TableBytes/3 {
+		t.Errorf("reclaiming took %+v to %+v", before, after)
+	}
+}
+
+func TestRemovalsAreBounded(t *testing.T) {
+	var rs removals
+	for i := range 3 * maxRemovals {
+		rs.add(removal{numbered("k", i), numbered("k", i+1), 1})
+	}
+	equal(t, rs.bytes, 3*maxRemovals)
+	list := rs.drain()
+	equal(t, len(list) <= maxRemovals, true)
+	for i := 1; i < len(list); i++ {
+		equal(t, string(list[i].lower), string(list[i-1].upper))
+	}
+}
