@@ -2073,3 +2073,12 @@ No second reader has judged these yet. [Adds are now dated in order](../decision
 | `TestDebitThatDoesNotFitIsJudgedOnTheExactBalance` | The decline must show 40 if it precedes the smaller debit, and 10 if it follows. It was always 40. | That depended on whether a third coordinator had let go of its allowance yet, which it now has. The oracle judges both, and `R61 fits` is still caught. |
 | The coordinators that die in storms | With `txn.spread-from=1` they die after up to 11 writes to their sockets, and not 9. | They make two more, for the sequencer's name and for the ticket. |
 | The mutant `R60 asked-since-it-came` | It is gone, with its guard. Its test now catches `R71 tickets-rise`. | |
+
+## With runs
+
+These have not been read by a second reader.
+
+| change | why |
+| --- | --- |
+| `cutUnderAClear`, in `TestRecoveryNeedsNoLogOnceItHasBegunAnother`, flushes its middle keys first | An ingest now splits the table around it, so the old order left no table to cut. The test still requires the cut. |
+| Each start in the simulator draws the size from which values lie apart | At version 4 no value stayed in a table. Half of the starts are as before, and no other draw has moved. |

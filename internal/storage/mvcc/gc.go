@@ -60,6 +60,13 @@ type Garbage struct {
 // Len returns the number of entries to delete.
 func (g *Garbage) Len() int { return len(g.changes.List) }
 
+// weigh notes where the value is that an iterator is on, and returns its size.
+func (g *Garbage) weigh(it *iterator) (size int) {
+	size, g.inPlace = it.sizes()
+	g.apart = it.mayBeApart(size, g.apartFrom)
+	return size
+}
+
 // discard takes a version that a newer one hides, or a deletion.
 func (g *Garbage) discard(stored []byte, valueSize int) {
 	g.remove(buffer.Discard, 0, stored, valueSize)
@@ -135,9 +142,7 @@ func (v *View) Tally() Tally {
 }
 
 func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
-	stored, size := it.Key(), 0
-	size, g.inPlace = it.sizes()
-	g.apart = it.mayBeApart(size, g.apartFrom)
+	stored, size := it.Key(), g.weigh(it)
 	e, err := parseEntry(stored)
 	if err != nil {
 		return err

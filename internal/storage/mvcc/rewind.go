@@ -47,8 +47,6 @@ func (g *Garbage) rewind(it *iterator, to int64, undone func(Record) bool) error
 			return err
 		}
 	}
-	var size int
-	size, g.inPlace = it.sizes()
-	g.remove(buffer.Delete, entryHash(it.Key()), it.Key(), size)
+	g.remove(buffer.Delete, entryHash(it.Key()), it.Key(), g.weigh(it))
 	return nil
 }
