@@ -84,7 +84,7 @@ func (in *instance) leaveFarewell(ctx context.Context, fellows []uint64) {
 	var drawn []*farewell.Token
 	candidates := farewell.Candidates(view.Cluster, in.id)
 	for some := range slices.Chunk(candidates[:min(len(candidates), 2*farewell.Keepers)], farewell.Keepers) {
-		if len(drawn) >= farewell.Keepers {
+		if farewell.Enough(drawn, view.Cluster, in.id) {
 			break
 		}
 		var addrs []string
@@ -126,8 +126,9 @@ func (in *instance) prepareFarewell(ctx context.Context) {
 	for _, p := range in.store.Fellows() {
 		fellows = append(fellows, p.Store)
 	}
-	in.keeper.Stopping() // if the store was opened again meanwhile
-	in.beforeRelease.Store(new(func() { in.leaveFarewell(ctx, fellows) }))
+	if in.keeper.Leaving() == nil {
+		in.beforeRelease.Store(new(func() { in.leaveFarewell(ctx, fellows) }))
+	}
 }
 
 func addrsOf(tokens []*farewell.Token) (addrs []string) {
@@ -164,7 +165,7 @@ func newClaimant(n *Node) *claimant {
 
 // ask makes one round of requests, and reports whether the store may open.
 func (c *claimant) ask() bool {
-	if c.claim == nil || c.claim.Settled() {
+	if c.claim == nil || c.handedOver {
 		return true
 	}
 	peers := admin.New(nil, c.n.clientTLS())
@@ -178,14 +179,13 @@ func (c *claimant) ask() bool {
 			c.claim.Hear(asked[i], answer)
 		}
 	}
-	if c.claim.Proof() != nil {
-		c.keepProof()
-	}
-	return c.claim.Settled() || time.Now().After(c.until)
+	c.keepProof()
+	return c.handedOver || c.claim.Settled() || time.Now().After(c.until)
 }
 
-// keepProof opens the sync counter ahead of the store, only to hand the proof over. The tokens are spent, and the start may yet fail or be killed.
+// keepProof opens the sync counter ahead of the store, only to hand over the proof that there may be by now. The tokens are spent, and the start may yet fail or be killed.
 func (c *claimant) keepProof() {
+	c.claim.Beside(nil)
 	ctx, cancel := context.WithCancel(c.n.ctx)
 	in := &instance{n: c.n, ctx: ctx}
 	if counter, _ := in.openSyncCounter(c.claim.Farewell.Store); counter != nil { // the store will meet any error again
@@ -197,8 +197,12 @@ func (c *claimant) keepProof() {
 
 // handOver moves the proof, if there is one, to a store's sync counter. Another process may use that next, so the claim keeps none.
 func (c *claimant) handOver(id uint64, counter store.SyncCounter) {
-	proof := c.proof()
-	if proof == nil || proof.Store != id {
+	if c.claim == nil || c.handedOver || c.claim.Farewell.Store != id {
+		return
+	}
+	c.claim.Beside(counter)
+	proof := c.claim.Proof()
+	if proof == nil {
 		return
 	}
 	if _, syncs := counter.Load(); syncs <= proof.Syncs { // unless a later run has counted further
@@ -210,9 +214,10 @@ func (c *claimant) handOver(id uint64, counter store.SyncCounter) {
 
 // proof is for a store that has no sync counter.
 func (c *claimant) proof() *wire.Reach {
-	if c.handedOver {
+	if c.claim == nil || c.handedOver {
 		return nil
 	}
+	c.claim.Beside(nil)
 	return c.claim.Proof()
 }
 

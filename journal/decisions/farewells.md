@@ -170,3 +170,48 @@ In 200 seeds with clean stops, 1,723 farewells were left. With the rehearsals' c
 
 Which way is better depends on rates that nobody has measured here. Among 300 servers with nine deaths a year, refills of four hours and one crash a server, the drop saves a salvage about every 60 to 120 years.
 If each server is also away for an hour once a year, it costs one about every 240. That is why it has a setting.
+
+## A full stop, and a zone that does not return
+
+Six nodes stopped zone by zone, and two zones started again. Three of those four nodes drew new incarnations, since two of their three keepers were in the missing zone. Release 0.3 had kept its counters.
+
+No choice of keepers mends that by itself. The last node of the first zone has only two zones to choose from, and cannot tell a full stop from the reboot of its zone. Either zone alone cannot be enough, or two starts could take one each.
+
+**But the two starts are not alike.** One of them is on the machine of the stop, beside the counter that the stop blanked, and there is only one such counter. That start needs only so many tokens that the rest are no majority.
+With four keepers, two in each zone, a reboot needs three, and outlasts any one node. A restart needs two, and outlasts either zone.
+
+| rule | without it, in the model |
+| --- | --- |
+| Half of the keepers suffice at home (`halfAtHome`). | A restart waits for a keeper that is lost. |
+| Only beside the blank counter (`homeIsMarked`). | Two processes share an incarnation. |
+| And only that of this very stop (`markNamesStop`). | An image of an earlier stop takes the half that its own start left. |
+
+With every rule in, two keepers are safe in 286,866 states. Four were not searched, and rest on the same arithmetic. The counter tells stops apart by its count, so a run that has made no sync makes one before it stops.
+
+A node takes three keepers if no other zone or machine has two of them, and otherwise four if none has three. If it can have neither, and a peer outside its own zone has stopped cleanly, it keeps its counter.
+The first version asked for a whole third zone to have stopped. A test of 2,400 random orders refuted that at once: zones need not stop one after another.
+
+**The price** falls on a node that reboots together with its whole zone. With three keepers it outlasted the loss of one of the other two zones, and with four it outlasts neither.
+
+**What is left** is the limit of three nodes in another form. With two zones, or with a third that has a single node, some node has most of its possible keepers in one zone, and is the first to stop.
+
+## Why three or four nodes cannot do better
+
+C has stopped cleanly, and B stops next. If B is to reboot and go on with A alone, it must leave a token with A and give up its counter. If this is a full stop and A never returns, B must go on with C alone, by its counter.
+It cannot have both: B could go on beside C, and an image of its stop then beside A. Only the operator knows which is meant, and `seam node may-stop` refuses the first.
+
+## Can the early drop's price be removed?
+
+After an early drop the voters are A and B, and B is lost. The idea was that A goes on alone once B is declared gone, if A counts in full and a survey passes. [The model](../../internal/testing/model/recovery/earlydrop_test.go) refutes it in two ways, each with a single old disk.
+
+| schedule | states |
+| --- | --- |
+| A commits alone. It is then restored, and B turns up after all. Neither has heard that B is gone, and they are a wide quorum. Without the idea, the same bounds are safe in 3,408,116 states. | 105,341 |
+| A is paused, and a copy of it commits beside B. B is lost, A wakes, and still counts in full in its own eyes. | 165,160 |
+
+Both have the cause that was known: A and B may commit though one of them is unproven, and nobody else hears of that. So any remedy needs a third store in both quorums. Two were argued, and neither is built.
+
+- **A bystander.** A quorum of the two that needs an unproven word must first be noted by some other store, and the lone survivor must hear from every store. That still needs the operator, and a mark in the descriptor that outlasts splits.
+- **A witness.** The successor votes from the start, with a log and no data. The range then never has two voters, and needs neither the drop nor an operator. This is the better design, and a new kind of replica.
+
+So the price stays, as does the simulator's excuse for it. `node.drop-after` chooses between the two risks.

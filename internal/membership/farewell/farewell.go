@@ -5,10 +5,13 @@
 // token to one start only. The start that gets most of them is thus the only successor of the stop, and
 // to its ranges it is a process that was paused. Any other draws a new incarnation.
 //
+// A start on the machine of the stop, which has not rebooted, needs only half of the tokens. No second start can be that
+// one, and the other half are no majority. With four keepers it thus outlasts the loss of two.
+//
 // To stop:
 //
 //  1. Close the store, which never speaks again.
-//  2. Ask the Candidates to Draw tokens, and Choose among those that do. With none, the sync counter stays.
+//  2. Ask the Candidates to Draw tokens until they are Enough, and Choose among those that do. With none, the sync counter stays.
 //  3. Leave: blank the sync counter, and then write the farewell. One stop may leave only one proof.
 //
 // To start, before the store opens:
@@ -36,7 +39,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
-// Keepers is how many a store leaves tokens with, so that any one of them may be lost.
+// Keepers is how many a store leaves tokens with, so that any one of them may be lost. It takes a fourth if two must share a zone or a machine.
 const Keepers = 3
 
 // File is the farewell's name in the data folder. It holds a CRC-32 of the message, and the message.
@@ -79,25 +82,77 @@ func oneIf(b bool) int {
 	return 0
 }
 
+// domains are what may fail as a whole.
+var domains = []func(placement.Store) string{func(s placement.Store) string { return s.Zone }, func(s placement.Store) string { return s.Machine }}
+
+// spread returns tokens of which no zone or machine but the store's own has more than half, or nil.
+func spread(drawn []*Token, c *placement.Cluster, store uint64) []*Token {
+	self, _ := c.Store(store)
+	for _, n := range []int{Keepers, Keepers + 1} {
+		var chosen []*Token
+		for _, t := range drawn {
+			keeper, _ := c.Store(t.Keeper)
+			crowds := func(of func(placement.Store) string) bool {
+				return of(keeper) != "" && of(keeper) != of(self) && countIn(chosen, c, of, of(keeper)) >= n/2
+			}
+			if slices.ContainsFunc(domains, crowds) {
+				continue
+			} else if chosen = append(chosen, t); len(chosen) == n {
+				return chosen
+			}
+		}
+	}
+	return nil
+}
+
+func countIn(tokens []*Token, c *placement.Cluster, of func(placement.Store) string, domain string) (n int) {
+	for _, t := range tokens {
+		keeper, _ := c.Store(t.Keeper)
+		n += oneIf(of(keeper) == domain)
+	}
+	return n
+}
+
+// Enough reports whether there is no need to ask more Candidates.
+func Enough(drawn []*Token, c *placement.Cluster, store uint64) bool {
+	return spread(drawn, c, store) != nil
+}
+
+// stopped reports whether a store has lately stopped cleanly, or is about to.
+func stopped(s placement.Store) bool { return s.Draining && s.Status != placement.Dead }
+
 // Choose returns the tokens to list in a farewell, of those that were drawn. fellows are the voters of the store's ranges.
 //
 // A farewell costs the sync counter, with which a restart of the process needs nobody. That is worth it if any one keeper may
 // fail. A sole keeper is worth it only while a fellow is lost, so that a reboot would stop ranges. But a peer that has
 // stopped cleanly may be the first of a whole cluster, whose last stores must keep their counters for the others to return.
+//
+// The same goes for keepers that are mostly in one zone, or on one machine, once a peer outside the store's own has stopped.
 func Choose(drawn []*Token, c *placement.Cluster, store uint64, fellows []uint64) []*Token {
-	if len(drawn) >= Keepers {
-		return drawn[:Keepers]
+	if tokens := spread(drawn, c, store); tokens != nil {
+		return tokens
 	}
+	self, _ := c.Store(store)
 	lost := false
 	for _, id := range c.IDs() {
 		s, _ := c.Store(id)
 		if id == store || s.Status == placement.Gone || slices.ContainsFunc(drawn, func(t *Token) bool { return t.Keeper == id }) {
 			continue
 		}
-		if s.Draining && s.Status != placement.Dead {
+		elsewhere := func(of func(placement.Store) string) bool {
+			mostly := func(t *Token) bool {
+				keeper, _ := c.Store(t.Keeper)
+				return of(keeper) != "" && of(keeper) != of(self) && 2*countIn(drawn[:Keepers], c, of, of(keeper)) > Keepers
+			}
+			return of(s) != of(self) && slices.ContainsFunc(drawn, mostly)
+		}
+		if stopped(s) && (len(drawn) < Keepers || slices.ContainsFunc(domains, elsewhere)) {
 			return nil
 		}
 		lost = lost || slices.Contains(fellows, id)
+	}
+	if len(drawn) >= Keepers {
+		return drawn[:Keepers]
 	}
 	return drawn[:min(len(drawn), oneIf(lost))]
 }
@@ -105,6 +160,7 @@ func Choose(drawn []*Token, c *placement.Cluster, store uint64, fellows []uint64
 // Counter is the stopped store's sync counter.
 type Counter interface {
 	Store(incarnation, syncs uint64)
+	Load() (incarnation, syncs uint64)
 }
 
 // Leave makes a farewell the only proof of a stop. counter may be nil. It keeps its count, which still shows an older disk to be old.
@@ -144,12 +200,25 @@ type Claim struct {
 	*TakeRequest
 	// granted has the keepers that have answered.
 	granted map[uint64]bool
+	// home is set if the sync counter is as the stop left it.
+	home bool
 }
 
 // NewClaim takes a random name.
 func NewClaim(f *Farewell, name uint64) *Claim {
-	return &Claim{&TakeRequest{Farewell: f, Name: name | 1}, map[uint64]bool{}}
+	return &Claim{&TakeRequest{Farewell: f, Name: name | 1}, map[uint64]bool{}, false}
 }
+
+// Beside tells the claim of this machine's sync counter, which may be nil. A Proof holds only if it is then put in that very
+// counter, and no other process has had that meanwhile.
+func (c *Claim) Beside(counter Counter) {
+	if c.home = false; counter != nil {
+		incarnation, syncs := counter.Load()
+		c.home = incarnation == 0 && syncs != 0 && syncs == c.Farewell.Syncs
+	}
+}
+
+func (c *Claim) suffice(grants int) bool { return 2*grants+oneIf(c.home) > len(c.Farewell.Tokens) }
 
 // Unanswered returns the tokens that are yet to be asked for.
 func (c *Claim) Unanswered() []*Token {
@@ -182,12 +251,12 @@ func (c *Claim) grants() (n int) {
 
 // Settled reports whether further answers could make no difference.
 func (c *Claim) Settled() bool {
-	return c.Proof() != nil || 2*(c.grants()+len(c.Unanswered())) <= len(c.Farewell.Tokens)
+	return c.Proof() != nil || !c.suffice(c.grants()+len(c.Unanswered()))
 }
 
-// Proof is for store.Config.Farewell. It is nil unless most of the keepers have granted.
+// Proof is for store.Config.Farewell. It is nil unless enough of the keepers have granted.
 func (c *Claim) Proof() *wire.Reach {
-	if c == nil || 2*c.grants() <= len(c.Farewell.Tokens) {
+	if c == nil || !c.suffice(c.grants()) {
 		return nil
 	}
 	return &wire.Reach{Store: c.Farewell.Store, Incarnation: c.Farewell.Incarnation, Syncs: c.Farewell.Syncs}

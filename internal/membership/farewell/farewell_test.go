@@ -2,6 +2,7 @@ package farewell
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -14,6 +15,8 @@ import (
 type counter struct{ incarnation, syncs uint64 }
 
 func (c *counter) Store(incarnation, syncs uint64) { *c = counter{incarnation, syncs} }
+
+func (c *counter) Load() (incarnation, syncs uint64) { return c.incarnation, c.syncs }
 
 func threeKeepers() *Farewell {
 	return &Farewell{Store: 9, Incarnation: 7, Syncs: 5, Tokens: []*Token{{Keeper: 1}, {Keeper: 2}, {Keeper: 3}}}
@@ -71,6 +74,65 @@ func TestKeepersAreInDifferentZonesAndOnOtherMachines(t *testing.T) {
 		}
 		if slices.Sort(zones); !slices.Equal(zones, []string{"0", "1", "2"}) {
 			t.Errorf("store %d has keepers in zones %v", self.ID, zones)
+		}
+	}
+}
+
+func TestHalfOfTheTokensSufficeOnlyBesideTheCounterOfTheirStop(t *testing.T) {
+	f := threeKeepers()
+	f.Tokens = append(f.Tokens, &Token{Keeper: 4})
+	c := NewClaim(f, 41)
+	for _, token := range f.Tokens[:2] {
+		if c.Beside(&counter{0, 5}); c.Proof() != nil {
+			t.Fatal("fewer than half suffice")
+		}
+		c.Hear(token, &TakeResponse{Keeper: token.Keeper, GrantedTo: 41})
+	}
+	for beside, want := range map[Counter]bool{&counter{0, 5}: true, &counter{0, 6}: false, &counter{7, 5}: false, &counter{}: false, nil: false} {
+		if c.Beside(beside); (c.Proof() != nil) != want {
+			t.Errorf("beside %v the proof is %v", beside, c.Proof())
+		}
+	}
+}
+
+// Every order of a full stop is played, with each zone or machine lost in turn, and no reboot.
+func TestAFullStopOutlastsAZoneOrAMachine(t *testing.T) {
+	for name, layout := range map[string]func(id uint64) placement.Store{
+		"zones": func(id uint64) placement.Store {
+			return placement.Store{ID: id, Zone: fmt.Sprint(id % 3), Machine: fmt.Sprint(id)}
+		},
+		"machines": func(id uint64) placement.Store { return placement.Store{ID: id, Machine: fmt.Sprint(id % 3)} },
+	} {
+		for _, size := range []uint64{6, 7, 9, 12} {
+			for seed := range uint64(300) {
+				var stores []placement.Store
+				for id := range size {
+					stores = append(stores, layout(id+1))
+				}
+				order, left := rand.New(rand.NewPCG(seed, size)).Perm(len(stores)), map[int][]*Token{}
+				for _, i := range order {
+					stores[i].Draining = true
+					c, drawn := placement.NewCluster(stores), []*Token(nil)
+					candidates := Candidates(c, stores[i].ID)
+					for _, id := range candidates[:min(len(candidates), 2*Keepers)] {
+						if !stores[id-1].Draining && !Enough(drawn, c, stores[i].ID) {
+							drawn = append(drawn, &Token{Keeper: id})
+						}
+					}
+					left[i], stores[i].Status = Choose(drawn, c, stores[i].ID, nil), placement.Silent
+				}
+				if len(left[order[0]]) == 0 {
+					t.Fatalf("the first of %d in %s leaves no farewell", size, name)
+				}
+				for lost := range uint64(3) {
+					for i, tokens := range left {
+						back := slices.DeleteFunc(slices.Clone(tokens), func(t *Token) bool { return t.Keeper%3 == lost })
+						if stores[i].ID%3 != lost && 2*len(back) < len(tokens) {
+							t.Fatalf("of %d in %s that stop in the order %v, store %d depends on %d: %v", size, name, order, stores[i].ID, lost, tokens)
+						}
+					}
+				}
+			}
 		}
 	}
 }

@@ -31,6 +31,20 @@ func NewKeeper(s *store.Store) *Keeper { return &Keeper{store: s} }
 // Stopping comes before the store asks for tokens of its own, so that no two stores wait for each other to return.
 func (k *Keeper) Stopping() { k.stopping.Store(true) }
 
+// Leaving comes before the store closes. It sees that no two of its farewells name the same sync, since the counter tells them apart by that.
+func (k *Keeper) Leaving() error {
+	if k.Stopping(); k.store.Syncs() > k.store.SyncsAtOpen() {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	kept, err := k.load()
+	if err != nil {
+		return err
+	}
+	return k.store.Tokens().Save(wire.Encode(kept))
+}
+
 // load forgets the tokens of an earlier incarnation, since their grants may have been lost.
 func (k *Keeper) load() (*Kept, error) {
 	kept := new(Kept)

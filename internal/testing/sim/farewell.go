@@ -47,6 +47,15 @@ func (n *Node) Stop() {
 	c.Logf("%s: stopping", n.Name)
 	p.keeper.Stopping()
 	mayLeave := p.versions.MayWrite(version.Four) && p.failure.Load() == nil && !p.dying && !st.Ended()
+	if mayLeave && st.Syncs() == st.SyncsAtOpen() {
+		mayLeave = false
+		if n.responsive() {
+			n.act(func(p *process) { mayLeave = p.keeper.Leaving() == nil })
+		}
+		if !p.alive() {
+			return
+		}
+	}
 	view, req := p.view.cluster, &farewell.DrawRequest{Store: st.ID(), Incarnation: st.Incarnation()}
 	f := &farewell.Farewell{Store: req.Store, Incarnation: req.Incarnation, Syncs: st.Syncs()}
 	var fellows []uint64
@@ -57,7 +66,7 @@ func (n *Node) Stop() {
 		return
 	}
 	for _, id := range farewell.Candidates(view, f.Store) {
-		if len(f.Tokens) < farewell.Keepers {
+		if !farewell.Enough(f.Tokens, view, f.Store) {
 			if token := askKeeper(n, id, func(k *farewell.Keeper) (*farewell.Token, error) { return k.Draw(req, c.rnd.Uint64()) }); token.GetKeeper() == id {
 				f.Tokens = append(f.Tokens, token)
 			}
@@ -78,6 +87,8 @@ func (n *Node) Stop() {
 type blanked syncCounter
 
 func (b *blanked) Store(incarnation, seq uint64) { b.incarnation, b.seq = incarnation, seq }
+
+func (b *blanked) Load() (incarnation, seq uint64) { return b.incarnation, b.seq }
 
 // Reboot loses the sync counter and the unsynced writes of a node that is down.
 func (n *Node) Reboot() {
@@ -123,6 +134,7 @@ func (n *Node) claimFarewell() (proof *wire.Reach, mayOpen bool) {
 		n.claim = &claim{farewell.NewClaim(f, c.rnd.Uint64()), n.disk, c.now + c.between(longestClaim/3, longestClaim)}
 	}
 	this := n.claim
+	this.Beside((*blanked)(&n.syncCounter))
 	for _, token := range this.Unanswered() {
 		if answer := askKeeper(n, token.Keeper, func(k *farewell.Keeper) (*farewell.TakeResponse, error) { return k.Take(this.TakeRequest) }); answer != nil {
 			this.Hear(token, answer)

@@ -17,10 +17,13 @@ func run(t *testing.T, trials []trial) {
 var (
 	oneKeeper    = scenario{stoppers: "B", keepers: "C", crashers: "BC", victims: "B", tornImages: true, budget: budget{stops: 2, crashes: 1, images: 1, restores: 1, holds: 1}}
 	threeKeepers = scenario{stoppers: "B", keepers: "ACD", crashers: "BC", victims: "B", budget: budget{stops: 1, crashes: 1, images: 1, restores: 1}}
-	oldKeeper    = scenario{stoppers: "B", keepers: "C", victims: "BC", budget: budget{stops: 1, images: 2, restores: 2}}
-	eachOther    = scenario{stoppers: "BC", keepers: "BC", victims: "BC", budget: budget{stops: 2, images: 2, restores: 2}}
+	// Two keepers stand for four, for which there is no room: one is half of them, and both are most.
+	twoKeepers = scenario{stoppers: "B", keepers: "AC", crashers: "BC", victims: "B", budget: budget{stops: 2, crashes: 1, images: 1, restores: 1}}
+	oldKeeper  = scenario{stoppers: "B", keepers: "C", victims: "BC", budget: budget{stops: 1, images: 2, restores: 2}}
+	eachOther  = scenario{stoppers: "BC", keepers: "BC", victims: "BC", budget: budget{stops: 2, images: 2, restores: 2}}
 
 	anyDeath   = scenario{stoppers: "B", keepers: "ACD", mortals: "ACD", live: true, budget: budget{stops: 2, deaths: 1}}
+	halfLost   = scenario{stoppers: "B", keepers: "AC", mortals: "AC", noReboots: true, live: true, budget: budget{stops: 2, deaths: 1}}
 	allRestart = scenario{stoppers: "BCD", keepers: "ABCD", dead: "A", noReboots: true, live: true, budget: budget{stops: 3}}
 )
 
@@ -28,6 +31,7 @@ func TestNoOldDiskCounts(t *testing.T) {
 	run(t, []trial{
 		{"one keeper", oneKeeper, none},
 		{"three keepers", threeKeepers, none},
+		{"two keepers", twoKeepers, none},
 		{"a keeper that is restored", oldKeeper, none},
 		{"two that keep for each other", eachOther, none},
 	})
@@ -70,6 +74,9 @@ func TestEachMistakeIsCaught(t *testing.T) {
 		{"keeper is current", without(keeperIsCurrent, eachOther), oldDisk},
 		{"keeper forgets", without(keeperForgets, oldKeeper), twoProcesses},
 		{"stopping draws none", without(stoppingDrawsNone, allRestart), cannotContinue},
+		{"half at home", without(halfAtHome, halfLost), cannotContinue},
+		{"home is marked", without(homeIsMarked, twoKeepers), twoProcesses},
+		{"mark names stop", without(markNamesStop, twoKeepers), oldDisk},
 	})
 	if missing := (endOfRules - 1) &^ tried; missing != 0 {
 		t.Errorf("no scenario leaves out the rules %b", missing)
@@ -84,6 +91,7 @@ func TestCleanStopKeepsItsIncarnation(t *testing.T) {
 		{"of four, a rolling reboot and a death at any time", scenario{stoppers: "ABCD", keepers: "ABCD", mortals: "ABCD", inTurn: true, live: true, budget: budget{stops: 3, deaths: 1}}, none},
 		{"of three, a rolling reboot beside a dead one", scenario{stoppers: "BC", keepers: "ABC", dead: "A", inTurn: true, live: true, budget: budget{stops: 4}}, none},
 		{"all restart their processes beside a dead one", allRestart, none},
+		{"a restart of the process, with half of the keepers lost", halfLost, none},
 		{"a keeper's process crashes", scenario{stoppers: "B", keepers: "C", crashers: "C", noReboots: true, live: true, budget: budget{stops: 2, crashes: 2}}, none},
 	})
 }
@@ -91,7 +99,7 @@ func TestCleanStopKeepsItsIncarnation(t *testing.T) {
 func TestLimitsAreReal(t *testing.T) {
 	run(t, []trial{
 		{"of three, a keeper dies", scenario{stoppers: "B", keepers: "AC", mortals: "A", live: true, budget: budget{stops: 1, deaths: 1}}, cannotContinue},
-		{"that costs a mere restart its counter", scenario{stoppers: "B", keepers: "AC", mortals: "A", noReboots: true, live: true, budget: budget{stops: 1, deaths: 1}}, cannotContinue},
+		{"a sole keeper costs a mere restart its counter", scenario{stoppers: "B", keepers: "A", mortals: "A", noReboots: true, live: true, budget: budget{stops: 1, deaths: 1}}, cannotContinue},
 		{"of three, either keeper may not suffice", scenario{stoppers: "B", keepers: "AC", victims: "B", without: takesMajority, budget: budget{stops: 1, images: 1, restores: 1}}, twoProcesses},
 		{"all reboot at once", scenario{stoppers: "BCD", keepers: "BCD", live: true, budget: budget{stops: 3}}, cannotContinue},
 	})

@@ -69,7 +69,7 @@ func (sc *scenario) ownMoves(s *state, n uint8, try offer) {
 func (sc *scenario) faults(s *state, n uint8, try offer) {
 	me := &s.machine[n]
 	store, image := me.store, &s.image[me.store]
-	try(me.phase == down && !sc.noReboots, move{"$n reboots", n, 0}, func(s *state) { s.machine[n].counter = 0 })
+	try(me.phase == down && !sc.noReboots, move{"$n reboots", n, 0}, func(s *state) { s.machine[n].counter, s.machine[n].mark = 0, 0 })
 	try(me.phase != down && stores(sc.crashers).has(store) && s.spent.crashes < sc.crashes, move{"$n crashes", n, 0}, func(s *state) {
 		s.spent.crashes++
 		sc.crash(&s.machine[n])

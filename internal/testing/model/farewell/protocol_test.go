@@ -23,6 +23,9 @@ const (
 	keeperIsCurrent                    // it grants nothing while its own start is undecided
 	keeperForgets                      // it forgets all tokens when it draws a new incarnation
 	stoppingDrawsNone                  // and draws none once it has begun to stop, so that no two stores wait for each other
+	halfAtHome                         // half of the keepers suffice on the machine of the stop, until it reboots
+	homeIsMarked                       // which the blank counter shows, until the next start resumes there
+	markNamesStop                      // and it shows which stop that was
 
 	endOfRules
 )
@@ -98,7 +101,9 @@ func (sc *scenario) hearGrant(s *state, n uint8, msg message) {
 	if me.phase != claiming || me.farewell[msg.keeper] != msg.token || me.name != msg.name && sc.has(grantNamesStart) {
 		return
 	}
-	if me.granted |= only(msg.keeper); 2*me.granted.size() > me.farewell.keepers().size() || !sc.has(takesMajority) {
+	me.granted |= only(msg.keeper)
+	home := sc.has(halfAtHome) && (me.mark == msg.token || me.mark != 0 && !sc.has(markNamesStop) || !sc.has(homeIsMarked))
+	if spare := 2*me.granted.size() - me.farewell.keepers().size(); spare > 0 || spare == 0 && home || !sc.has(takesMajority) {
 		me.resume()
 	}
 }
@@ -135,7 +140,7 @@ func (sc *scenario) leave(me *machine) {
 	case me.drawn == tokens{}:
 		me.process = process{phase: down}
 	case me.counter != 0 && sc.has(counterGoesFirst):
-		me.counter = 0
+		me.counter, me.mark = 0, me.name
 	default:
 		me.farewell, me.process = me.drawn, process{phase: leaving}
 	}
@@ -156,7 +161,7 @@ func (sc *scenario) start(s *state, n uint8) {
 }
 
 func (me *machine) resume() {
-	me.farewell, me.short, me.counter, me.process = tokens{}, false, me.incarnation, process{phase: running}
+	me.farewell, me.short, me.counter, me.mark, me.process = tokens{}, false, me.incarnation, 0, process{phase: running}
 }
 
 // giveUp may come at any time, so it covers a refusal, a timeout, and keepers that never answer.

@@ -74,6 +74,8 @@ type machine struct {
 	store uint8
 	// counter is the incarnation that the sync counter vouches for, or 0. It outlasts the process.
 	counter uint8
+	// mark is the stop that has blanked the counter, or 0.
+	mark uint8
 	process
 }
 

@@ -87,3 +87,18 @@ func TestEarlyDropHasLimitsAndAPrice(t *testing.T) {
 		})
 	}
 }
+
+// If the survivor of the two went on once the other was declared gone, an old disk could count.
+func TestTheLastOfTwoVotersCannotGoOn(t *testing.T) {
+	dropped := func(sc scenario) scenario {
+		sc.voters, sc.plan, sc.losable, sc.lastOfTwo, sc.opening = abc, slices.Concat(demote, plan(joint("AC"), leave)), "B", true, opening(demotedDurably)
+		sc.gone, sc.writes, sc.campaigns = 1, 2, 2
+		return sc
+	}
+	for _, trial := range []trial{
+		{"it is restored, and the other returns", dropped(scenario{victims: "A", lingers: true, budget: budget{restores: 1}})},
+		{"a copy of it has served beside the other", dropped(scenario{cloned: "A", budget: budget{records: 1}})},
+	} {
+		t.Run(trial.name, func(t *testing.T) { mustBreak(t, trial.scenario) })
+	}
+}

@@ -60,6 +60,8 @@ func (m *model) quorum(s *state, n, rng, index uint8) bool {
 	heard := yes[anyWord] | r.answers(&d)
 	carries := func(half set, weighed guard) bool {
 		switch {
+		case m.isLastOfTwo(s, half):
+			return half&^s.gone&^(yes[fullWord]&yes[surveyedWord]) == 0 || half&^heard == 0
 		case !majority(half, yes[anyWord]):
 			return false
 		case majority(half, yes[fullWord]), !m.has(weighed):
@@ -77,7 +79,12 @@ func (m *model) quorum(s *state, n, rng, index uint8) bool {
 
 // needsSurvey reports whether a survey would make a quorum of all the voters that a half has left.
 func (m *model) needsSurvey(s *state, half set) bool {
-	return half.size() == 1 || half&s.gone != 0 && (wide(half, ^s.gone) || !m.has(restAreWide))
+	return half.size() == 1 || m.isLastOfTwo(s, half) || half&s.gone != 0 && (wide(half, ^s.gone) || !m.has(restAreWide))
+}
+
+// isLastOfTwo is an alternative that the store does not use. Whoever has not heard that the voter is gone goes on counting it.
+func (m *model) isLastOfTwo(s *state, half set) bool {
+	return m.lastOfTwo && half.size() == 2 && (half&s.gone).size() == 1
 }
 
 // survey asks every store that is not gone for a newer descriptor that covers the

@@ -50,6 +50,8 @@ type scenario struct {
 	unpromised bool
 	// answering lets a voter's answer stand in for its acknowledgement.
 	answering bool
+	// lastOfTwo lets one of two voters go on alone if it counts in full, the other is gone, and a survey has passed.
+	lastOfTwo bool
 }
 
 type trial struct {
