@@ -3,8 +3,11 @@ package node_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/membership/farewell"
@@ -101,6 +104,24 @@ func TestStartWaitsForItsKeepers(t *testing.T) {
 		t.Fatal("the store has opened with no keeper running, or the node has not said why it waits")
 	}
 	s.start(all[2], all[3])
+	s.expect("old", all[1:]...)
+}
+
+// Two keepers stand for the four of a larger cluster.
+func TestHalfOfItsKeepersVouchForANodeThatHasNotRebooted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.foundWithSpare()
+	lost := all[0].node.StoreID()
+	kept := all[2].node.StoreID()
+	must(t, all[1].node.Stop(t.Context()))
+	all[1].node = nil
+	f := farewell.Load(vfs.Default, all[1].dir)
+	f.Tokens = slices.DeleteFunc(f.Tokens, func(t *farewell.Token) bool { return t.Keeper != lost && t.Keeper != kept })
+	must(t, farewell.Leave(vfs.Default, all[1].dir, f, nil))
+	s.powerOff(all[0])
+	s.start(all[1])
+	all[1].awaitStore()
 	s.expect("old", all[1:]...)
 }
 

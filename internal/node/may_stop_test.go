@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -75,4 +76,15 @@ func TestLostRangeHoldsUpNoBystander(t *testing.T) {
 	if out, ok := voters[2].seam("node", "may-stop"); ok {
 		t.Errorf("of the lost range's last node, it says: %s", out)
 	}
+
+	var both sync.WaitGroup // each waits for the lost range a few times
+	both.Go(func() {
+		if out, ok := others[1].seam("node", "remove", voters[2].node.Addr()); ok || !strings.Contains(out, "no range has confirmed") {
+			t.Errorf("of the removal of the lost range's last node, it says: %s", out)
+		}
+	})
+	if out, ok := others[1].seam("node", "remove", others[0].node.Addr()); !ok {
+		t.Errorf("of a bystander's removal, it says: %s", out)
+	}
+	both.Wait()
 }

@@ -1866,7 +1866,7 @@ So not every judging test was also run with all the guards in.
 | `R32 repeat-after-the-first` | The proof waits for the same part. | It is marked as spare. The script fails with both guards out. |
 | `R22 copy-before-a-logged-verdict` | A leader now keeps its difference until the verdict applies, which hid the guard. | Its test also has a later leader, which knows only the log. |
 | `R17 sealed` | It no longer compiled. | Its entry is mended. |
-| `R22 contradicted-leader-stops`, `R22 doubted-leader-answers-no-write` | They survive, and did at 0ef29376 too. A leader that knows of a difference is already silent, which may hide both. | The first guard was spare, and is deleted with its mutant: an objection implies a known difference, which already stops reads, and with the guard the same leader was only elected again. **The second is open.** Only a blind put can now reach it, and its answer needs no data. |
+| `R22 contradicted-leader-stops`, `R22 doubted-leader-answers-no-write` | They survive, and did at 0ef29376 too. A leader that knows of a difference is already silent, which may hide both. | The first guard was spare, and is deleted with its mutant: an objection implies a known difference, which already stops reads, and with the guard the same leader was only elected again. **The second is open.** Only a blind put can now reach it, and its answer needs no data. `TestLeaderAcknowledgesNoPutThatFollowsTheVerdictInItsLog` has since caught it. |
 
 A first try at the later leader kept the old one down. The wrong replica was then not caught up within 10 s, with the guard or without, and the range committed nothing.
 That looks like the known issue `dispute-behind-reboot`, but was not traced. To see it, give that test's second case only the step `crash A kill`.
@@ -2082,3 +2082,15 @@ These have not been read by a second reader.
 | --- | --- |
 | `cutUnderAClear`, in `TestRecoveryNeedsNoLogOnceItHasBegunAnother`, flushes its middle keys first | An ingest now splits the table around it, so the old order left no table to cut. The test still requires the cut. |
 | Each start in the simulator draws the size from which values lie apart | At version 4 no value stayed in a table. Half of the starts are as before, and no other draw has moved. |
+
+## The standby, and half of the keepers
+
+Nobody else has checked these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The simulator's `knock` | It judges an answer only while its flag is set. | A standby's storm clears the flag when the first range is asked to open. No earlier caller ever clears it, so those are as strict as before. |
+| The seeds of the backups' band | They end with a standby. | All that comes before is unchanged. |
+| The seeds of the farewells' band | A stop may draw a fourth token, or sync once, so they tell other stories. | They run the real choice of keepers. |
+| The farewells' model, `TestLimitsAreReal` | "That costs a mere restart its counter" now has one keeper in place of two. | With two it is no longer a limit, and `TestCleanStopKeepsItsIncarnation` requires that it holds. |
+| The mutants `doubted-leader-answers-no-write` and `empty-copy-may-be-a-voter` | Each names a new test. | They survived the old ones, which stay. |

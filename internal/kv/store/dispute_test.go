@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/testing/bystep"
@@ -90,6 +91,40 @@ func TestDisputedRangeAcknowledgesNoPutThatAReplicaSkips(t *testing.T) {
 				t.Fatalf("acknowledged: %v. Store %d has %v, %v", acknowledged, i, item, err)
 			}
 		}
+	}
+}
+
+// A blind put is still taken while the verdict is on its way. The followers find its key locked, and the operator may keep one of them.
+func TestLeaderAcknowledgesNoPutThatFollowsTheVerdictInItsLog(t *testing.T) {
+	t.Parallel()
+	c := newChecked(t)
+	c.countRecoveries()
+	c.damagingFollowers("held", "gold")
+	c.served(step(ours.Lock("held")))
+	leader, logged := c.stores[0], false
+	c.tap = func(b *wire.Batch) {
+		c.asCopies(b)
+		for _, m := range b.Messages {
+			for _, entry := range m.Entries {
+				change, _ := raftgroup.ChangeIn(entry)
+				logged = logged || change.GetDispute() == wire.Change_OPEN
+			}
+		}
+		if logged {
+			b.Messages = nil
+		}
+	}
+	if !c.runUntil(time.Minute, func() bool { return logged }) {
+		t.Fatal("no verdict is logged")
+	}
+	answer := begin(leader, c.plainPut("gold", "2"))
+	c.run(10 * time.Millisecond)
+	c.tap = c.asCopies
+	c.run(5 * time.Second)
+	if item, _ := leader.env.Engine.Get([]byte("gold"), math.MaxInt64, mvcc.Tombstones{}); item == nil || leader.Stats().Disputed == 0 {
+		t.Fatalf("the put has not followed the verdict, and got %v", answer())
+	} else if answer() != nil && answer().Error == nil {
+		t.Error("it has acknowledged the put")
 	}
 }
 

@@ -166,3 +166,20 @@ func TestFarewellProvesOnlyItsOwnStop(t *testing.T) {
 		}
 	}
 }
+
+// The disk may be a copy from before the store became a voter.
+func TestStoreThatHadLoggedNothingIsUnrecordedAfterAReboot(t *testing.T) {
+	t.Parallel()
+	c, disk := newStepped(t), vfs.NewMem()
+	for start, want := range []int{0, 1} {
+		s := c.open(uint64(20+start), disk)
+		if got := s.Unrecorded(); got != want || s.SyncsAtOpen() != 0 {
+			t.Errorf("at start %d, with %d syncs, %d are unrecorded", start, s.SyncsAtOpen(), got)
+		}
+		s.stopped.Store(true)
+		c.runTasks()
+		if err := s.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

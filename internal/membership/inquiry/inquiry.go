@@ -21,11 +21,13 @@ import (
 type Tiling struct {
 	table *directory.Table
 	infos map[*seampb.Route]*seampb.ReplicaInfo
+	// excused is set by Excuse.
+	excused func(gap keys.Span) bool
 }
 
 // NewTiling returns a Tiling with nothing confirmed.
 func NewTiling() *Tiling {
-	return &Tiling{directory.New(), map[*seampb.Route]*seampb.ReplicaInfo{}}
+	return &Tiling{table: directory.New(), infos: map[*seampb.Route]*seampb.ReplicaInfo{}}
 }
 
 // Question asks the range that holds key to confirm its descriptor.
@@ -84,6 +86,28 @@ func (t *Tiling) Ranges(span keys.Span) (ranges []*seampb.ReplicaInfo, _ error) 
 		return nil, fmt.Errorf("no range has confirmed that it holds %v", gaps[0])
 	}
 	for _, route := range t.table.Span(span, 0) {
+		ranges = append(ranges, t.infos[route])
+	}
+	return ranges, nil
+}
+
+// Excuse lets a store's removal go on beside ranges that do not answer, if the hints know them, and neither those nor the store's own
+// answer has it in one. Such a range gives it no vote later, since a store that is leaving takes no replica.
+func (t *Tiling) Excuse(store uint64, answer *seampb.InspectResponse, hints []*seampb.Route) {
+	known := directory.New()
+	known.LearnAll(hints)
+	needed := slices.Concat(Concerning(store, answer, hints), known.Gaps(keys.Span{}))
+	t.excused = func(gap keys.Span) bool { return !slices.ContainsFunc(needed, gap.Overlaps) }
+}
+
+// all is Ranges for every key, but for the gaps that are excused.
+func (t *Tiling) all() (ranges []*seampb.ReplicaInfo, _ error) {
+	for _, gap := range t.Gaps(keys.Span{}) {
+		if t.excused == nil || !t.excused(gap) {
+			return t.Ranges(gap)
+		}
+	}
+	for _, route := range t.table.Span(keys.Span{}, 0) {
 		ranges = append(ranges, t.infos[route])
 	}
 	return ranges, nil

@@ -113,7 +113,7 @@ func (c *Canvass) blame(d *seampb.Descriptor, store uint64, ok func(*seampb.Memb
 // MayLeave returns nil if a store's replicas may begin to move off it. One that does
 // not answer is no loss, so it may leave even if they have nowhere to go yet.
 func MayLeave(store uint64, t *Tiling, c *Canvass) error {
-	ranges, err := t.Ranges(keys.Span{})
+	ranges, err := t.all()
 	if err != nil {
 		return err
 	}
@@ -182,7 +182,7 @@ func AllKnowLeaving(store uint64, c *Canvass) error {
 // store knew that it was leaving before the Tiling was begun: it then takes no learner,
 // and only a learner that has caught up is given a vote.
 func MayRetire(store uint64, t *Tiling) error {
-	ranges, err := t.Ranges(keys.Span{})
+	ranges, err := t.all()
 	for _, r := range ranges {
 		if r.Route.Range.OnStore(store) != nil {
 			return fmt.Errorf("range %d still has a replica there", r.Route.Range.Id)

@@ -2,6 +2,7 @@ package inquiry
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -226,6 +227,28 @@ func TestOnlyASoleVoterThatTrustsItsDiskAwaitsAStoreInVain(t *testing.T) {
 		answer := &seampb.InspectResponse{Store: self, Replicas: []*seampb.ReplicaInfo{{Route: route, WaitingFor: c.waitingFor}}}
 		if got := AwaitsInVain(answer, other); got != c.want {
 			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestARangeThatDoesNotAnswerHoldsUpOnlyTheRemovalOfThoseThatMayBeInIt(t *testing.T) {
+	routesOf := func(t *Tiling) []*seampb.Route { return t.table.Span(keys.Span{}, 0) }
+	lost, empty := routesOf(confirmed(0, "-m 2 ABC")), &seampb.InspectResponse{Store: 'E'}
+	healthy := routesOf(confirmed(0, "m- 2 BCD"))
+	for name, c := range map[string]struct {
+		answer *seampb.InspectResponse
+		hints  []*seampb.Route
+		may    bool
+	}{
+		"a bystander":          {empty, slices.Concat(lost, healthy), true},
+		"it does not answer":   {nil, slices.Concat(lost, healthy), false},
+		"the hints lack it":    {empty, healthy, false},
+		"the hints name it":    {empty, slices.Concat(routesOf(confirmed(0, "-m 2 ABE")), healthy), false},
+		"it holds an old copy": {&seampb.InspectResponse{Store: 'E', Replicas: []*seampb.ReplicaInfo{{Route: lost[0]}}}, slices.Concat(lost, healthy), false},
+	} {
+		tiling := confirmed(0, "m- 2 BCD")
+		if tiling.Excuse('E', c.answer, c.hints); (MayRetire('E', tiling) == nil) != c.may {
+			t.Errorf("%s: got %v", name, MayRetire('E', tiling))
 		}
 	}
 }

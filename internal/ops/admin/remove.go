@@ -84,6 +84,18 @@ func (c *Client) mayStopNow(ctx context.Context, node *seampb.NodeStatus) error 
 	return inquiry.MayStop(node.Store, spans, tiling, canvass)
 }
 
+// excuse keeps a range that is lost elsewhere from holding up the removal of a node that answers.
+func (c *Client) excuse(ctx context.Context, node *seampb.NodeStatus, tiling *inquiry.Tiling) error {
+	if len(tiling.Gaps(keys.Span{})) == 0 {
+		return nil
+	}
+	hints, err := c.routes(ctx)
+	if err == nil {
+		tiling.Excuse(node.Store, c.inspectNode(ctx, node, new(seampb.InspectRequest)), hints.Routes)
+	}
+	return err
+}
+
 // Drain moves leaders off the node at addr, or lets them return.
 func (c *Client) Drain(ctx context.Context, addr string, req *seampb.DrainRequest) (*seampb.DrainResponse, error) {
 	return call(c, addr, func(conn *grpc.ClientConn) (*seampb.DrainResponse, error) {
@@ -163,6 +175,9 @@ func (c *Client) Leave(ctx context.Context, node *seampb.NodeStatus) error {
 	}
 	tiling, canvass, err := c.inquire(ctx, brief)
 	if err == nil {
+		err = c.excuse(ctx, node, tiling)
+	}
+	if err == nil {
 		err = inquiry.MayLeave(node.Store, tiling, canvass)
 	}
 	if err == nil {
@@ -229,6 +244,9 @@ func (c *Client) tryRetire(ctx context.Context, node *seampb.NodeStatus, progres
 	}
 	// The node has just said that it is leaving, or else all that could give it a replica have.
 	tiling, err := c.Confirm(ctx, keys.Span{})
+	if err == nil {
+		err = c.excuse(ctx, node, tiling)
+	}
 	if err == nil {
 		err = inquiry.MayRetire(node.Store, tiling)
 	}
