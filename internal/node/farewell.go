@@ -19,6 +19,7 @@ import (
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/ops/admin"
+	"github.com/seamkv/seam/internal/storage/synccounter"
 )
 
 // This file carries the requests of package farewell, and gives it a clock (R46).
@@ -160,12 +161,14 @@ func newClaimant(n *Node) *claimant {
 	} else if f.Addr != n.addr {
 		patience = min(patience, movedPatience)
 	}
-	return &claimant{n: n, claim: farewell.NewClaim(f, rand.Uint64()), until: time.Now().Add(patience)}
+	claim := farewell.NewClaim(f, rand.Uint64())
+	n.lookAtSyncCounter(f.Store, func(counter *synccounter.File) { claim.Beside(counter) })
+	return &claimant{n: n, claim: claim, until: time.Now().Add(patience)}
 }
 
 // ask makes one round of requests, and reports whether the store may open.
 func (c *claimant) ask() bool {
-	if c.claim == nil || c.handedOver {
+	if c.claim == nil || c.claim.Settled() {
 		return true
 	}
 	peers := admin.New(nil, c.n.clientTLS())
@@ -179,13 +182,14 @@ func (c *claimant) ask() bool {
 			c.claim.Hear(asked[i], answer)
 		}
 	}
-	c.keepProof()
-	return c.handedOver || c.claim.Settled() || time.Now().After(c.until)
+	if c.claim.Proof() != nil {
+		c.keepProof()
+	}
+	return c.claim.Settled() || time.Now().After(c.until)
 }
 
-// keepProof opens the sync counter ahead of the store, only to hand over the proof that there may be by now. The tokens are spent, and the start may yet fail or be killed.
+// keepProof opens the sync counter ahead of the store, only to hand the proof over. The tokens are spent, and the start may yet fail or be killed.
 func (c *claimant) keepProof() {
-	c.claim.Beside(nil)
 	ctx, cancel := context.WithCancel(c.n.ctx)
 	in := &instance{n: c.n, ctx: ctx}
 	if counter, _ := in.openSyncCounter(c.claim.Farewell.Store); counter != nil { // the store will meet any error again
@@ -214,11 +218,10 @@ func (c *claimant) handOver(id uint64, counter store.SyncCounter) {
 
 // proof is for a store that has no sync counter.
 func (c *claimant) proof() *wire.Reach {
-	if c.claim == nil || c.handedOver {
+	if c.handedOver {
 		return nil
 	}
-	c.claim.Beside(nil)
-	return c.claim.Proof()
+	return c.claim.ProofAnywhere()
 }
 
 // await returns once the store may open, or the node is closing.

@@ -79,22 +79,27 @@ func retireOnceFree(ctx context.Context, dir string, id uint64) {
 	}
 }
 
-// countedSyncs reads the counter of a store that is not running. It returns 0 if nothing is known.
-func (n *Node) countedSyncs(id uint64) uint64 {
+// lookAtSyncCounter shows the counter of a store that is not running, if it can be opened.
+func (n *Node) lookAtSyncCounter(id uint64, look func(*synccounter.File)) {
 	last, _, _ := n.lastSyncCounterDir()
 	dir := cmp.Or(last, n.cfg.SyncCounterDir)
 	if dir == "" || id == 0 {
-		return 0
+		return
 	}
-	counter, err := synccounter.Open(dir, id)
-	if err != nil {
-		return 0
+	if counter, err := synccounter.Open(dir, id); err == nil {
+		defer counter.Close()
+		look(counter)
 	}
-	defer counter.Close()
-	if incarnation, syncs := counter.Load(); incarnation != 0 {
-		return syncs
-	}
-	return 0
+}
+
+// countedSyncs returns 0 if nothing is known.
+func (n *Node) countedSyncs(id uint64) (counted uint64) {
+	n.lookAtSyncCounter(id, func(counter *synccounter.File) {
+		if incarnation, syncs := counter.Load(); incarnation != 0 {
+			counted = syncs
+		}
+	})
+	return counted
 }
 
 func retireSyncCounter(dir string, id uint64) error {

@@ -254,6 +254,16 @@ func (c *Claim) Settled() bool {
 	return c.Proof() != nil || !c.suffice(c.grants()+len(c.Unanswered()))
 }
 
+// ProofAnywhere is a Proof that needs no sync counter.
+func (c *Claim) ProofAnywhere() *wire.Reach {
+	if c == nil {
+		return nil
+	}
+	away := *c
+	away.home = false
+	return away.Proof()
+}
+
 // Proof is for store.Config.Farewell. It is nil unless enough of the keepers have granted.
 func (c *Claim) Proof() *wire.Reach {
 	if c == nil || !c.suffice(c.grants()) {

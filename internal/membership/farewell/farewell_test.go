@@ -89,7 +89,7 @@ func TestHalfOfTheTokensSufficeOnlyBesideTheCounterOfTheirStop(t *testing.T) {
 		c.Hear(token, &TakeResponse{Keeper: token.Keeper, GrantedTo: 41})
 	}
 	for beside, want := range map[Counter]bool{&counter{0, 5}: true, &counter{0, 6}: false, &counter{7, 5}: false, &counter{}: false, nil: false} {
-		if c.Beside(beside); (c.Proof() != nil) != want {
+		if c.Beside(beside); (c.Proof() != nil) != want || c.ProofAnywhere() != nil {
 			t.Errorf("beside %v the proof is %v", beside, c.Proof())
 		}
 	}
