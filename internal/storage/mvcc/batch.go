@@ -29,6 +29,9 @@ type Batch struct {
 	changes  buffer.Changes
 	sections []section
 	records  []byte // the sections' progress
+	// The first claimed of fleeting are the sections'.
+	fleeting []fleetingChange
+	claimed  int
 	cleared  []clearing
 	grown    int64
 	nonces   map[string]*nonceIndex
@@ -79,6 +82,8 @@ func (b *Batch) Commit() error {
 	b.noteRemovals()
 	b.changes.Reset(maxIdleBatch)
 	clear(b.sections)
+	clear(b.fleeting)
+	b.fleeting, b.claimed = b.fleeting[:0], 0
 	b.sections, b.records, b.cleared = b.sections[:0], b.records[:0], nil
 	return nil
 }
@@ -87,7 +92,14 @@ func (b *Batch) Commit() error {
 func (b *Batch) SetProgress(t *Track, record []byte, mark uint64) {
 	prefetch.Value(t)
 	b.records = append(append(b.records, record...), 0) // so that an empty record is not nil
-	b.sections = append(b.sections, section{t, len(b.changes.List), b.records[len(b.records)-1-len(record) : len(b.records)-1], mark})
+	b.sections = append(b.sections, section{t, len(b.changes.List), b.records[len(b.records)-1-len(record) : len(b.records)-1], mark, b.fleeting[b.claimed:]})
+	b.claimed = len(b.fleeting)
+}
+
+// SetFleeting stores a value that is not empty under a new key, which begins with Fleeting. With nil it deletes one. It keeps the value.
+// SetProgress must follow. Any other change to that key must come with one to that track's record.
+func (b *Batch) SetFleeting(key, value []byte) {
+	b.fleeting = append(b.fleeting, fleetingChange{appendMetaKey(make([]byte, 0, 1+len(key)), key), value})
 }
 
 func (b *Batch) noteRemovals() {

@@ -62,7 +62,10 @@ func (e *Engine) addToBuffer(cs *buffer.Changes, sections []section) error {
 		b.Prefetch(cs.List[i].Hash)
 	}
 	for i := range sections {
-		size += linkSize + sections[i].track.itemsSize(sections[i].progress)
+		size += linkSize + sections[i].track.itemsSize(sections[i].progress) + linkSize*(1+len(sections[i].fleeting)/mostFleeting)
+		for _, c := range sections[i].fleeting {
+			size += c.size()
+		}
 	}
 
 	w.mu.Lock()

@@ -172,7 +172,7 @@ func (e *Engine) err() error { return e.failure.Err() }
 // arguments are valid only during the call.
 func (e *Engine) ScanMeta(prefix []byte, fn func(key, value []byte) error) error {
 	lower := appendMetaKey(nil, prefix)
-	if w := &e.behind; len(prefix) == 0 || prefix[0] == Progress {
+	if w := &e.behind; len(prefix) == 0 || prefix[0] == Progress || prefix[0] == Fleeting {
 		w.mu.Lock()
 		w.storeAll(w.filling())
 		w.publish(w.filling())

@@ -1,7 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/storage/buffer"
@@ -35,6 +37,9 @@ type Track struct {
 	mark                  uint64
 	unstored, known, busy bool
 	room                  [96]byte // for the record
+	// fleeting has the changes that go with an unstored record. Most keys are deleted before it is stored, and so never reach a buffer.
+	fleeting      []fleetingChange
+	fleetingBytes int
 
 	key  []byte // as stored
 	kept atomic.Uint64
@@ -55,7 +60,25 @@ func (t *Track) Key() []byte { return t.key[1:] }
 func (t *Track) Kept() uint64 { return t.kept.Load() }
 
 func (t *Track) itemsSize(record []byte) int {
-	return linkSize + buffer.ItemHeader + len(t.key) + len(record)
+	return 2*linkSize + buffer.ItemHeader + len(t.key) + len(record) // one link is for the fleeting changes
+}
+
+// A fleetingChange deletes its key if it has no value.
+type fleetingChange struct{ key, value []byte }
+
+func (c fleetingChange) size() int { return buffer.ItemHeader + len(c.key) + len(c.value) }
+
+// mostFleeting keeps a track's list of them short enough to search.
+const mostFleeting = 64
+
+func (ts *tracks) addFleeting(t *Track, c fleetingChange) {
+	size := c.size()
+	if i := slices.IndexFunc(t.fleeting, func(o fleetingChange) bool { return c.value == nil && bytes.Equal(o.key, c.key) }); i >= 0 {
+		size, t.fleeting = -t.fleeting[i].size(), slices.Delete(t.fleeting, i, i+1)
+	} else {
+		t.fleeting = append(t.fleeting, c)
+	}
+	t.fleetingBytes, ts.unstoredBytes = t.fleetingBytes+size, ts.unstoredBytes+size
 }
 
 type trackMark struct {
@@ -70,6 +93,7 @@ type section struct {
 	// progress is nil if it leaves the record as it is.
 	progress []byte
 	mark     uint64
+	fleeting []fleetingChange
 }
 
 // A position is a buffer's number and an offset in it, or 0.
@@ -121,7 +145,12 @@ func (ts *tracks) addSection(b *buffer.Buffer, cs *buffer.Changes, from int, s *
 		t.record, t.mark, t.unstored = append(t.record[:0], s.progress...), s.mark, true
 		ts.unstoredBytes += t.itemsSize(t.record)
 	}
-	if !plain || t.size > maxDeferred {
+	for _, c := range s.fleeting {
+		if ts.addFleeting(t, c); len(t.fleeting) > mostFleeting {
+			ts.storeFleeting(b, t)
+		}
+	}
+	if !plain || t.size+t.fleetingBytes > maxDeferred {
 		ts.undefer(b, t)
 	}
 }
@@ -168,12 +197,29 @@ func (t *Track) endLink(b *buffer.Buffer, link position) {
 
 // store puts a track's record in the buffer.
 func (ts *tracks) store(b *buffer.Buffer, t *Track) {
-	if t.unstored {
+	if ts.storeFleeting(b, t); t.unstored {
 		link := t.beginLink(b)
 		b.Add(buffer.Set, t.key, t.record)
 		t.endLink(b, link)
 		t.unstored, ts.unstoredBytes = false, ts.unstoredBytes-t.itemsSize(t.record)
 	}
+}
+
+func (ts *tracks) storeFleeting(b *buffer.Buffer, t *Track) {
+	if len(t.fleeting) == 0 {
+		return
+	}
+	link := t.beginLink(b)
+	for _, c := range t.fleeting {
+		if c.value == nil {
+			b.Add(buffer.Delete, c.key, nil)
+		} else {
+			b.Add(buffer.Set, c.key, c.value)
+		}
+	}
+	t.endLink(b, link)
+	clear(t.fleeting)
+	t.fleeting, t.fleetingBytes, ts.unstoredBytes = t.fleeting[:0], 0, ts.unstoredBytes-t.fleetingBytes
 }
 
 // undefer has all of a track's changes packed by the next sync.

@@ -51,7 +51,15 @@ func (l *lockRecords) load(engine *mvcc.Engine, rangeID uint64, now time.Duratio
 	return err
 }
 
-// save takes any table. It does least for one that has dropped some records, and added others at its end.
+// erase comes with the deletion of the replica's progress.
+func (l *lockRecords) erase(w MetaWriter, s *Scratch, rangeID uint64) {
+	for _, name := range l.names {
+		w.DeleteMeta(name.key(s, rangeID))
+	}
+	l.saved, l.names = nil, nil
+}
+
+// save takes any table, and the replica's progress must follow. It does least for one that has dropped some records, and added others at its end.
 func (l *lockRecords) save(w MetaWriter, s *Scratch, rangeID uint64, now *locks.Table) {
 	if now == l.saved {
 		return
@@ -61,13 +69,13 @@ func (l *lockRecords) save(w MetaWriter, s *Scratch, rangeID uint64, now *locks.
 		if len(unsaved) > 0 && unsaved[0] == r {
 			unsaved, names = unsaved[1:], append(names, l.names[i])
 		} else {
-			w.DeleteMeta(l.names[i].key(s, rangeID))
+			w.SetFleeting(l.names[i].key(s, rangeID), nil)
 		}
 	}
 	for _, r := range unsaved {
 		l.serial++
 		names = append(names, lockName{serial: l.serial})
-		w.SetMeta(names[len(names)-1].key(s, rangeID), r.Encoded())
+		w.SetFleeting(names[len(names)-1].key(s, rangeID), r.Encoded())
 	}
 	l.saved, l.names = now, names
 }

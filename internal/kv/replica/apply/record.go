@@ -34,10 +34,11 @@ func appendRecordKey(b []byte, kind byte, rangeID uint64) []byte {
 }
 
 // MetaWriter is a batch, or the list of writes that goes with a snapshot. It copies
-// what it is given.
+// what it is given, but for a fleeting value.
 type MetaWriter interface {
 	SetMeta(key, value []byte)
 	DeleteMeta(key []byte)
+	SetFleeting(key, value []byte)
 	SetProgress(t *mvcc.Track, record []byte, index uint64)
 }
 
@@ -49,6 +50,8 @@ func (l *MetaList) SetMeta(key, value []byte) {
 }
 
 func (l *MetaList) DeleteMeta(key []byte) { l.SetMeta(key, nil) }
+
+func (l *MetaList) SetFleeting(key, value []byte) { l.SetMeta(key, value) }
 
 func (l *MetaList) SetProgress(t *mvcc.Track, record []byte, _ uint64) { l.SetMeta(t.Key(), record) }
 

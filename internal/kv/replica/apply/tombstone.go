@@ -34,6 +34,6 @@ func (m *Machine) Erase(w MetaWriter, s *Scratch, tombstone *wire.ReplicaTombsto
 			w.DeleteMeta(recordKey(kind, m.rangeID))
 		}
 		m.spanDeletes.replace(w, m.rangeID, mvcc.Tombstones{})
-		m.lockRecords.save(w, s, m.rangeID, nil)
+		m.lockRecords.erase(w, s, m.rangeID)
 	}
 }
