@@ -99,8 +99,9 @@ func (s scanner) IdleAfter(span keys.Span) time.Duration {
 	return scanIdleAfter
 }
 
-func (s scanner) Idle(span keys.Span, since, through int64) idle.Runs {
-	return CloseIdle(s.ctx, s.c, span, since, through).Runs()
+func (s scanner) Idle(span keys.Span, since, through int64) (idle.Runs, int) {
+	tally := CloseIdle(s.ctx, s.c, span, since, through)
+	return tally.Runs(), tally.Ranges
 }
 
 func (c *Client) allVoters(ctx context.Context) []uint64 {

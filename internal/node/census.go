@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/store"
@@ -14,15 +15,17 @@ const (
 )
 
 type census struct {
+	mu     sync.Mutex
 	nextAt time.Time
 	latest store.Stats
 }
 
-// get is called by one goroutine at a time.
-func (c *census) get(s *store.Running) *store.Stats {
+func (c *census) get(s *store.Running) store.Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if now := time.Now(); !now.Before(c.nextAt) {
 		c.latest = s.Stats()
-		c.nextAt = now.Add(min(time.Duration(c.latest.Replicas-freeReplicas)*replicaPause, longestUnwatched))
+		c.nextAt = now.Add(min(time.Duration(c.latest.Replicas-freeReplicas)*replicaPause, longestUnwatched+s.Rush()/2))
 	}
-	return &c.latest
+	return c.latest
 }

@@ -38,7 +38,7 @@ func (in *instance) reviewKept() {
 	// A store that is out of room falls behind, and then no range is confirmed. So this begins well before.
 	n, usage, full := in.n, in.n.diskUsage(), in.store.Space() != storeenv.Ample
 	short := full || usage.AvailBytes < usage.TotalBytes/4
-	if in.store.Stats().Disputed > 0 {
+	if in.census.get(in.store).Disputed > 0 {
 		_ = n.folder().Hold() // it is tried again
 	}
 	all, err := n.folder().Kept()

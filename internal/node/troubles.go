@@ -33,7 +33,7 @@ func (t *troubles) get(s *store.Running) []*seampb.Trouble {
 		for _, info := range ailing {
 			t.waitingFor, t.oldDisks = addNew(t.waitingFor, info.WaitingFor), addNew(t.oldDisks, info.OldDisks)
 		}
-		t.nextAt = began.Add(min(500*time.Since(began), longestUnwatched) + time.Duration(max(len(ailing)-freeReplicas, 0))*ailingPause)
+		t.nextAt = began.Add(min(500*time.Since(began), longestUnwatched+s.Rush()/2) + time.Duration(max(len(ailing)-freeReplicas, 0))*ailingPause)
 	}
 	return t.latest
 }

@@ -24,7 +24,7 @@ The first draft had a hole, which was found by reading. An author vouches for ev
 | By bytes alone | No. A restore holds every manifest of its chain, and a command tries each file. A quiet terabyte would have millions. |
 | Roll each ten minutes into one manifest, from the history | The names allow it, and it would bound chains and listings for good. But it reads every change twice, and keeps five times the history. |
 | Roll them up from the files | The same with no cost to the cluster. It needs a merge that many nodes share, and is the next step. |
-| **By bytes, where a manifest counts as 2 MiB, up to 50,000** | Chosen. A large cluster writes a tenth as many full backups. The longest chain has not been run. |
+| **By bytes, where a manifest counts as 2 MiB, up to 50,000** | Chosen. A large cluster writes a tenth as many full backups.  |
 
 ## A lost range
 
@@ -43,3 +43,13 @@ A restore of the whole cluster from partial manifests, with its holes in doubt a
 
 With 241,920 manifests in a place whose pages take 150 ms, `seam backup --follow --detach` took 1 s and 11 listings. It used to fail after a minute.
 In one run of `backup-partial`, two of five nodes were away twice for 27 s under payments. The backup was whole 3.1 s after they were back, with no gap, and a restore of a time in the first outage lost no payment and paid none twice.
+
+## A week of following
+
+`TestWeekOfFollowing` writes ten days of rounds, with a full backup after each longest chain. From the eighth day it prunes to a week, counts the files that are left, and restores old and random times.
+Each request takes 30 ms of simulated time. It found no wrong restore and no file left over, but two commands that were too slow.
+
+WEEKTABLE
+
+A verify read one manifest at a time, and now reads eight. A prune deleted eight data files at a time, which would not keep up with a cluster that writes a hundred in each round, and now deletes 64.
+It still deletes the manifests one by one, newest first, since an interrupted prune must leave no break. Manifests are still not rolled up.

@@ -81,11 +81,34 @@ A frozen range looks like the idlest of all, but its keys may already be written
 The simulator's seeds from 70,000,000,000 ask for floors 450 ms ahead of the clock, so that any write which ignored one would fall beneath it. Their feeds and scans skip what is idle, and each idle span is read afterwards.
 Storms leave few ranges idle, so each guard also has a script in `sim/scenario/idle_test.go`.
 
+## Changes of members, and old disks
+
+A second model has one range on up to five stores. Its voters change through joint configurations, and each vote and acknowledgement is a step that names an incarnation.
+A store reboots, or goes back to any earlier part of its log and loses its floor. Quorums are counted as in package quorum, and the search also fails if a committed entry is lost.
+
+**It found no fault in R70.** Each of 11 planted mistakes is caught, and three of those are new: a change that does not log the floor, rows of two generations, and a learner's row.
+
+| case, each with a write and an election | states |
+| --- | --: |
+| a follower is replaced; the leader is | 246,000; 213,000 |
+| a voter is dropped and returns | 92,000 |
+| three voters become five; five become three | 1.1; 2.9 million |
+| two disks go back in turn | 222,000 |
+| a power cut, with one old disk | 2.9 million |
+| one of five goes back | 4.6 million |
+| a drop, beside two old disks in turn | 13.6 million |
+| the outgoing leader goes back; the outgoing follower; the incoming voter | 2.6; 16.8; 12.2 million |
+
+The first version let a disk go back once the last was *recorded*. With three old disks that lost a committed write, with no floor involved: a candidate kept the votes of two stores that had forgotten.
+R19 allows for one forgetful store at a time, and a store is forgetful until it has *applied* its record. The model now says so.
+
+It also had a step for each entry that a follower applied, which made ten times the states. A follower now applies only when it answers or stands.
+
 ## What is not modelled
 
-- **Changes of members, and five voters.** They rest on rule 2, and only the simulator has them.
-- **Raft's details.** An election is one step, and an append brings the leader's whole log. There are no snapshots, thaws or restores.
+- **Raft's details.** An append brings the leader's whole log. There are no snapshots, thaws, restores, gone stores or copies that run beside their originals.
 - **Two old disks at once.** If both that promised go back, the floor is lost, as acknowledged writes would be.
+- **A change of members together with a split or a merge.** Each has its own model. A joint range does neither (R20).
 - **Digests.** Two stretches that differ pass for the same with odds of 2^-64.
 
 An idle range that has lost its leader needs one election. A lost range still stops a feed that covers it.

@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -145,13 +146,17 @@ func (runs Runs) add(r Run) Runs {
 	return runs
 }
 
-// Rest returns the parts of a span that must be read, in order.
-func (runs Runs) Rest(span keys.Span) []keys.Span {
+// Rest returns the parts of some spans that must be read, in order.
+func (runs Runs) Rest(of ...keys.Span) (rest []keys.Span) {
 	spans := make([]keys.Span, len(runs))
 	for i, r := range runs {
 		spans[i] = r.Span
 	}
-	return without(span, spans)
+	for _, span := range of {
+		first := sort.Search(len(spans), func(i int) bool { return keys.Before(span.Start, spans[i].End) })
+		rest = append(rest, without(span, spans[first:])...)
+	}
+	return rest
 }
 
 // without takes some spans, which are in the order of their starts, out of another.

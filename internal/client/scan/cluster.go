@@ -45,7 +45,8 @@ type Cluster interface {
 	// IdleAfter is 0 unless a span seems to have so many ranges that it should ask which have had no write for that long.
 	IdleAfter(keys.Span) time.Duration
 	// Idle returns parts of a span that have no change after since, and in which through is closed (R70). They may be fewer than there are.
-	Idle(span keys.Span, since, through int64) idle.Runs
+	// It also says about how many ranges the span has.
+	Idle(span keys.Span, since, through int64) (_ idle.Runs, ranges int)
 	// Transact runs a transaction that only reads, and returns its timestamp. It gives up after so long, or sooner to leave the caller time to go on.
 	Transact(t *seampb.Txn, within time.Duration) (int64, error)
 	// Pause waits for up to that long.

@@ -83,6 +83,8 @@ type attempts struct {
 	// lasted is how long the last two took from their fences to their seals. One alone may have been stalled by a fault.
 	lasted     [2]time.Duration
 	takesTurns bool
+	// vast is set once the stores have said that the span is.
+	vast bool
 	// rested is how long it has left the writers alone.
 	rested time.Duration
 }
@@ -99,7 +101,7 @@ func fix(c Cluster, spans []keys.Span, want aim) (int64, error) {
 			}
 			mayRelay = false // the caller may reach a node that the relay cannot
 		}
-		if min(sofar.lasted[0], sofar.lasted[1]) > longestFence && want.provisionalFloor == 0 {
+		if min(sofar.lasted[0], sofar.lasted[1]) > longestFence && want.provisionalFloor == 0 && !sofar.vast {
 			if timestamp, ok := lock(c, spans, want); ok {
 				return timestamp, nil
 			}
@@ -144,8 +146,9 @@ func relay(c Cluster, span keys.Span, fresh bool) (timestamp int64, ok bool, err
 
 func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int64, ok bool, err error) {
 	var still stills
-	if len(spans) == 1 && sofar.failed < attemptsByFloors {
+	if len(spans) == 1 && (sofar.failed < attemptsByFloors || sofar.vast) {
 		still, spans = findStills(c, spans[0])
+		sofar.vast = sofar.vast || still.vast
 	}
 	began, needed := c.Now(), min(sofar.lasted[0], sofar.lasted[1])
 	sofar.takesTurns = sofar.failed < mostTurns && needed <= longestTurn && isNarrow(c, spans)

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"time"
+
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client/idle"
 )
@@ -11,11 +13,19 @@ import (
 // Floors are tried in so many attempts, and only if they leave at most mostGaps to be visited.
 const attemptsByFloors, mostGaps = 2, 128
 
+// A vast span has more ranges than could be sealed while their fences last. To visit them all would only keep every node
+// busy, so all its attempts are by floors. Some of its ranges are always amid an election, and are asked about again.
+const (
+	vastRanges            = int(longestFence / sealGap)
+	vastAsks, betweenAsks = 4, 20 * time.Millisecond
+)
+
 // stills are the parts of a span that have had no write after since. Their stores have closed through.
 type stills struct {
 	span           keys.Span
 	runs           idle.Runs
 	since, through int64
+	vast           bool
 }
 
 // findStills also returns the rest of the span. That begins with the span's first range, which gives a scan its freshness.
@@ -30,8 +40,10 @@ func findStills(c Cluster, span keys.Span) (stills, []keys.Span) {
 	}
 	now := c.Now()
 	s := stills{span: keys.Span{Start: first[0].Range.End, End: span.End}, since: max(now-int64(quiet), 0), through: now}
-	s.runs = c.Idle(s.span, s.since, s.through)
-	if rest := s.runs.Rest(span); len(s.runs) > 0 && len(rest) <= mostGaps {
+	var ranges int
+	s.runs, ranges = c.Idle(s.span, s.since, s.through)
+	s.vast = ranges > vastRanges
+	if rest := s.runs.Rest(span); len(s.runs) > 0 && (len(rest) <= mostGaps || s.vast) {
 		return s, rest
 	}
 	return stills{}, []keys.Span{span}
@@ -39,14 +51,20 @@ func findStills(c Cluster, span keys.Span) (stills, []keys.Span) {
 
 // seal closes a timestamp in them, and reports whether they have stood still since they were found.
 func (s stills) seal(c Cluster, timestamp int64) bool {
-	if len(s.runs) == 0 {
-		return true
-	}
-	again := c.Idle(s.span, s.since, timestamp)
+	var left []keys.Span
 	for _, run := range s.runs {
-		if len(again.Rest(run.Span)) > 0 {
+		left = append(left, run.Span)
+	}
+	for asks := 0; len(left) > 0; asks++ {
+		if asks > 0 && (!s.vast || asks == vastAsks || c.Pause(betweenAsks) != nil) {
 			return false
 		}
+		asked := s.span
+		if asks > 0 {
+			asked = keys.Span{Start: left[0].Start, End: left[len(left)-1].End}
+		}
+		again, _ := c.Idle(asked, s.since, timestamp)
+		left = again.Rest(left...)
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -19,11 +20,15 @@ type twoRanges struct {
 	// floor is what the stores have promised, and visited counts the reads of the idle range.
 	floor   int64
 	visited int
+	// The stores say that the span has so many ranges. They do not agree about the idle one in the asks that unsettled names.
+	ranges, asks int
+	unsettled    func(ask int) bool
 }
 
 var boundary = []byte("m")
 
 func (c *twoRanges) Now() int64                        { return c.now }
+func (c *twoRanges) Pause(time.Duration) error         { return nil }
 func (c *twoRanges) Random() uint64                    { return 1 }
 func (c *twoRanges) Wide(keys.Span) bool               { return false }
 func (c *twoRanges) IdleAfter(keys.Span) time.Duration { return busyFor }
@@ -32,14 +37,15 @@ func (c *twoRanges) Routes(keys.Span, int) []*seampb.Route {
 	return []*seampb.Route{{Range: &seampb.Descriptor{End: boundary}}}
 }
 
-func (c *twoRanges) Idle(span keys.Span, since, through int64) (runs idle.Runs) {
-	if c.floor = max(c.floor, through); c.written <= since {
+func (c *twoRanges) Idle(span keys.Span, since, through int64) (runs idle.Runs, ranges int) {
+	c.asks++
+	if c.floor = max(c.floor, through); c.written <= since && (c.unsettled == nil || !c.unsettled(c.asks)) {
 		runs = idle.Runs{{Span: span}}
 	}
 	if c.now += 1000; c.spoil {
 		c.spoil, c.written = false, c.now+5000
 	}
-	return runs
+	return runs, c.ranges
 }
 
 func (c *twoRanges) Ask(reads ...*seampb.Read) (responses []*seampb.Response, _ error) {
@@ -82,5 +88,19 @@ func TestLatestCoversTheIdleRanges(t *testing.T) {
 	c := &twoRanges{now: int64(5 * busyFor), written: int64(3 * busyFor)}
 	if at, err := Latest(c, keys.Span{}, seampb.Read_CURRENT, false); err != nil || at < c.written || c.visited > 0 {
 		t.Errorf("it has %d and %v, after %d visits", at, err, c.visited)
+	}
+}
+
+func TestVastSpanIsAskedAboutAgainAfterAnElection(t *testing.T) {
+	c := &twoRanges{now: int64(2 * busyFor), written: 1, ranges: vastRanges + 1, unsettled: func(ask int) bool { return ask == 2 }}
+	if at, err := Fix(c, false, keys.Span{}); err != nil || c.visited > 0 || c.asks != 3 || c.floor < at {
+		t.Errorf("it has %d and %v, after %d visits and %d asks", at, err, c.visited, c.asks)
+	}
+}
+
+func TestVastSpanIsNeverVisited(t *testing.T) {
+	c := &twoRanges{now: int64(2 * busyFor), written: 1, ranges: vastRanges + 1, unsettled: func(ask int) bool { return ask%(1+vastAsks) != 1 }}
+	if _, err := Fix(c, false, keys.Span{}); !errors.Is(err, ErrTooBusy) || c.visited > 0 {
+		t.Errorf("it ends with %v, after %d visits", err, c.visited)
 	}
 }

@@ -66,14 +66,23 @@ func (p *Pacing) QuietFor(cluster *placement.Cluster, host Host) time.Duration {
 
 // Unquiesce has an idle range reconciled soon.
 func (ctl *Controller) Unquiesce() {
-	if ctl.reconcileAt > ctl.clock.Now()+reconcileInterval {
-		ctl.ReconcileIn(time.Duration(ctl.clock.Rand().Int64N(int64(reconcileInterval))))
+	if within := reconcileInterval + ctl.leisure(); ctl.reconcileAt > ctl.clock.Now()+within {
+		ctl.ReconcileIn(time.Duration(ctl.clock.Rand().Int64N(int64(within))))
 	}
 }
 
 // Hurry has the range reconciled very soon, though not at the same instant as all the others.
 func (ctl *Controller) Hurry() {
-	ctl.ReconcileIn(time.Duration(ctl.clock.Rand().Int64N(int64(2 * retrySoon))))
+	ctl.ReconcileIn(time.Duration(ctl.clock.Rand().Int64N(int64(2*retrySoon + ctl.leisure()))))
+}
+
+// leisure is how much longer than others a range may take to heed its store's troubles, if it has no load and is one of very many.
+// A slow store that handed them all over at once would be far slower for that, and so would those who took them.
+func (ctl *Controller) leisure() time.Duration {
+	if ctl.meter.Load() > 0 {
+		return 0
+	}
+	return ctl.env.Rush()
 }
 
 // reconcile first finishes what is under way. It reports whether the range needs nothing.
@@ -149,7 +158,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case ctl.checkConsistency():
 	case !splitWaits && state.Steady():
 		ctl.seekMerge()
-		return step.Action == placement.Stay && ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 && ctl.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
+		return step.Action == placement.Stay && (ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 || ctl.leisure() > 0) && ctl.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
 	}
 	return false
 }

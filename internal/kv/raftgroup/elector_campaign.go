@@ -30,10 +30,6 @@ const (
 	maxBackoffShift = 4
 	// timeWithin is how long awaitsTime waits.
 	timeWithin = 3 * time.Second
-
-	// A store that starts has about rushPerReplica of work for each replica, and so have its peers. Beyond unhurriedReplicas, questions
-	// that were repeated sooner than that would crowd out the answers (journal/decisions/a-million-ranges.md).
-	unhurriedReplicas, rushPerReplica = 10_000, 100 * time.Microsecond
 )
 
 type election struct {
@@ -41,6 +37,8 @@ type election struct {
 	heardAt time.Duration
 	// probedAt is when an unanswered check on the leader began, or 0.
 	probedAt, pokedAt time.Duration
+	// putOff is set if the leader's store has failed, and the range waits for its turn to act on that. leaderEnded says that the store has restarted.
+	putOff, leaderEnded bool
 	// deferred is a pre-vote that came while the leader was still trusted.
 	deferred *received
 	// askedToLead is the term whose leader has asked this replica to take over, until takeOver acts on it.
@@ -68,7 +66,9 @@ func (e *Elector) tick() {
 }
 
 // heard follows each message from the leader.
-func (e *Elector) heard() { e.heardAt, e.probedAt = e.clock.Now(), 0 }
+func (e *Elector) heard() {
+	e.heardAt, e.probedAt, e.putOff, e.leaderEnded = e.clock.Now(), 0, false, false
+}
 
 // peerChanged takes a change in a store's health, and reports whether it calls for a tick.
 func (e *Elector) peerChanged(c peers.Change, member bool) bool {
@@ -79,6 +79,10 @@ func (e *Elector) peerChanged(c peers.Change, member bool) bool {
 		}
 	case e.config.storeOf(e.lead) != c.Store:
 		return false
+	case e.env.Rush() > 0 && (c.Restarted || c.Health == peers.Silent) && e.probedAt == 0 && e.log.lastIndex() <= e.log.meta.Commit:
+		e.putOff, e.leaderEnded = true, e.leaderEnded || c.Restarted
+		e.clock.WakeIn(time.Duration(e.clock.Rand().Int64N(int64(e.env.Rush()) + 1)))
+		return false
 	case c.Restarted:
 		e.forgetLeader()
 	}
@@ -88,11 +92,17 @@ func (e *Elector) peerChanged(c peers.Change, member bool) bool {
 func (e *Elector) trustsLeader() bool {
 	store := e.config.storeOf(e.lead)
 	unanswered := e.probedAt != 0 && e.clock.Due(e.probedAt+probeTimeout+e.rushUntilRecorded()+e.env.Peers.Slack(store))
-	return store != 0 && !unanswered && e.env.Peers.Health(store) != peers.Silent && !e.tally.tooSickToLead(store)
+	return store != 0 && !e.leaderEnded && !unanswered && e.env.Peers.Health(store) != peers.Silent && !e.tally.tooSickToLead(store)
 }
 
-func (e *Elector) expectRush(replicas int) {
-	e.rush = time.Duration(max(replicas-unhurriedReplicas, 0)) * rushPerReplica
+// Wanted is for a follower that a caller has asked, which ends any wait for its turn. It reports whether it has a leader to send the caller to.
+func (e *Elector) Wanted() bool {
+	if e.lead == 0 && e.rush != 0 && e.campaigns == 0 {
+		e.campaignAt = min(e.campaignAt, e.clock.Now()+e.staggerWithin(0))
+		e.clock.WakeAt(e.campaignAt)
+	}
+	e.ProbeLeader()
+	return e.lead != 0 && (!e.putOff || e.trustsLeader())
 }
 
 func (e *Elector) watchLeader() {
@@ -117,6 +127,9 @@ func (e *Elector) ProbeLeader() {
 	now := e.clock.Now()
 	if e.lead == 0 || e.leads() {
 		return
+	}
+	if e.putOff {
+		e.clock.WakeIn(0)
 	}
 	if e.probedAt == 0 {
 		e.probedAt = now
@@ -151,6 +164,9 @@ func (e *Elector) AskToBePressed() {
 
 // AskToAdvance asks the leader to raise the closed timestamp.
 func (e *Elector) AskToAdvance(to int64) {
+	if e.putOff {
+		e.ProbeLeader()
+	}
 	e.config.send(&wire.Message{Kind: wire.Message_ADVANCE, To: e.lead, Timestamp: to})
 }
 
@@ -166,9 +182,11 @@ func (e *Elector) forgetLeader() {
 
 // stagger is this replica's wait before a first campaign. The order of voters
 // differs from range to range, so a dead store's leaders scatter.
-func (e *Elector) stagger() time.Duration {
+func (e *Elector) stagger() time.Duration { return e.staggerWithin(e.rush) }
+
+func (e *Elector) staggerWithin(rush time.Duration) time.Duration {
 	voters := e.tally.ReachableVoters()
-	wait := time.Duration(e.clock.Rand().Int64N(int64(campaignStagger/3 + e.rush)))
+	wait := time.Duration(e.clock.Rand().Int64N(int64(campaignStagger/3 + rush)))
 	self, _ := e.env.Cluster().Store(e.env.Store)
 	if self.Draining || self.Leaving || e.config.state.HasDiverged(e.id) || e.env.Space() != storeenv.Ample {
 		return wait + 2*CampaignRetry

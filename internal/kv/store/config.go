@@ -83,6 +83,8 @@ type Config struct {
 	// ReconcileShare is what each replica adds to the time between an idle range's
 	// checks; 0 is a millisecond.
 	ReconcileShare time.Duration
+	// FeignedReplicas is for simulations. The store paces its idle ranges as if it had so many more.
+	FeignedReplicas int
 	// Epoch is a moment just past, from which Start counts monotonic time. Idle timers ring at round times since then.
 	Epoch time.Time
 	// AlwaysLate is for simulations, whose workers are never busy enough for followers to apply late.

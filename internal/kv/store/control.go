@@ -103,6 +103,7 @@ func (c *control) tick() {
 	s.env.Peers.RaiseFloor(s.env.Cluster().ClockFloor())
 	s.env.WatchFellows()
 	s.env.NoteRanges(s.env.Directory.Len())
+	s.env.NoteReplicas(s.index.len())
 	s.env.Peers.SetSpanDeletesFull(s.env.SpanDeletesFull(s.env.Settings().NodeMemory))
 	heartbeats, changes := s.env.Peers.Tick(c.health())
 	own, _ := s.env.Cluster().Store(s.env.Store)

@@ -57,6 +57,9 @@ func (s *Store) Fellows() []*seampb.Process { return s.env.Fellows() }
 // ClockFloor is for placement.Store.ClockFloor.
 func (s *Store) ClockFloor() int64 { return s.env.Peers.Floor() }
 
+// Rush is that of storeenv.Env.
+func (s *Store) Rush() time.Duration { return s.env.Rush() }
+
 // Lagging reports whether the store is catching up after an absence.
 func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
 

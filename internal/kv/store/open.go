@@ -39,6 +39,7 @@ func Open(cfg Config) (*Store, error) {
 	s.env.Directory, s.env.Cluster, s.env.Logger, s.env.OnEarlyDrop = cfg.Directory, cfg.Cluster, cfg.Logger, cfg.OnEarlyDrop
 	s.env.OnSlowWrite = cfg.OnSlowWrite
 	s.env.Doubtful, s.env.Disks, s.env.Versions = cfg.Doubtful, cfg.Disks, cfg.Versions
+	s.env.FeignedReplicas = cfg.FeignedReplicas
 	s.env.Pacing = controller.NewPacing(s.env.Settings(), cmp.Or(cfg.ReconcileShare, time.Millisecond))
 	if s.env.Logger == nil {
 		s.env.Logger = slog.New(slog.DiscardHandler)

@@ -25,6 +25,9 @@ var ErrCorrupt = errors.New("replica state is corrupt")
 
 // Env is a store as its replicas see it. It is safe for concurrent use.
 type Env struct {
+	// FeignedReplicas is that of store.Config.
+	FeignedReplicas int
+
 	Store, Incarnation, Boot uint64
 	// Doubtful, if set, reports whether the cluster may have stores that Cluster
 	// does not list, because this disk is an old copy (R19).
@@ -59,6 +62,7 @@ type Env struct {
 
 	settings atomic.Pointer[settings.Settings]
 	ranges   atomic.Int64
+	rush     atomic.Int64
 	space    atomic.Int32
 	leeway   leeway
 	drawnTo  uint64

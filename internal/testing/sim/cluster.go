@@ -80,6 +80,8 @@ type Config struct {
 	Audit bool
 	// ReconcileShare lets a few ranges be left alone for as long as thousands would be.
 	ReconcileShare time.Duration
+	// FeignedReplicas has their elections paced as those of so many more would be.
+	FeignedReplicas int
 	// CheckEvery is how often every replica is looked over.
 	CheckEvery time.Duration
 	// WrongClock gives one node, and some callers, clocks that are wrong by years.

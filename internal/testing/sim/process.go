@@ -101,7 +101,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 	config := store.Config{
 		FS: p.disk, Dir: dataDir, Settings: c.config.Settings, Workers: c.config.Workers, Seed: c.rnd.Uint64(),
 		Runtime: p, Network: p, Directory: p.directory, Logger: c.trace.logger(n.Name),
-		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare,
+		Cluster: func() *placement.Cluster { return p.view.cluster }, ReconcileShare: c.config.ReconcileShare, FeignedReplicas: c.config.FeignedReplicas,
 		Recoverer: recovery.New(recovering{p.coordinator}), Halted: p.halted, Uncached: n.uncached(), SystemPolled: c.config.Pins || c.config.Policies || c.config.Expiry,
 		SyncCounter: func(id uint64) (store.SyncCounter, error) { return syncCounterOf{p, id}, nil }, Farewell: proof,
 	}

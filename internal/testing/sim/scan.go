@@ -163,16 +163,16 @@ func (s *scanner) IdleAfter(keys.Span) time.Duration {
 	return s.c.between(time.Millisecond, 500*time.Millisecond)
 }
 
-func (s *scanner) Idle(span keys.Span, since, through int64) idle.Runs {
+func (s *scanner) Idle(span keys.Span, since, through int64) (idle.Runs, int) {
 	q := s.c.Inquire(span, since, through)
 	if q.askSome(func() { s.resume() }); !s.wait(struct{}{}) {
-		return nil
+		return nil, 0
 	}
 	runs := q.Runs()
 	for range runs {
 		s.c.counts.note(stillRuns)
 	}
-	return runs
+	return runs, q.Ranges + s.c.config.FeignedReplicas
 }
 
 func (s *scanner) Transact(t *seampb.Txn, within time.Duration) (int64, error) {

@@ -183,12 +183,10 @@ func (q *Queue) awaitsLeader(c Call) bool {
 }
 
 func (q *Queue) redirect(c Call) {
-	if !q.raft.HasLeader() {
+	if !q.raft.Elector().Wanted() { // it probes, since the caller may be here because the leader's store has no such leader
 		q.park(c, cmp.Or(q.raft.Tally().WhyWaiting(), "it has no leader"))
 		return
 	}
-	// The caller may be here because the leader's store has no such leader.
-	q.raft.Elector().ProbeLeader()
 	q.refuse(c, seampb.Error_REDIRECT, "this replica does not lead")
 }
 
