@@ -25,16 +25,15 @@ const (
 	feedBytes, leastFeedBytes = 128 << 20, 32 << 10
 	// A slow reader keeps its round for as long as it likes. So rounds grow past smallRoundBytes only within a share of the node's memory.
 	smallRoundBytes, feedsShare = 1 << 20, 8
-	// It has so many reads under way, each for so large a page. Many wait for an entry, so a wide feed's round lasts for as many
-	// commits as it has ranges for each of these. In a node they must leave room for the changes, and on the smallest there are the least.
-	leastFeedWidth, feedWidth, feedPageBytes = 384, 2048, 16 << 10
+	// It has so many reads under way, each for so large a page. On the smallest node that must leave room for the changes.
+	feedWidth, feedPageBytes = 384, 16 << 10
 	// The pages of a range that has much to give grow to feedLargestPage, while together they are within feedLargeBytes.
 	feedLargestPage, feedLargeBytes = 1 << 20, 4 << 20
 	// It asks this often which ranges have merged, and who leads them.
 	feedRoutesEvery = 5 * time.Second
 	feedRetryAfter  = 200 * time.Millisecond
 	// So many idle ranges lengthen the interval as one read does: on the store that has the most, and in all.
-	skippedOnOne, skippedInAll = 3, 52
+	skippedOnOne, skippedInAll = 4, 64
 )
 
 // errNoRoomForFeed ends a feed in a node, so that those which hold memory do not wait for each other.
@@ -216,21 +215,17 @@ func (f *follower) next(ctx context.Context) (ChangeBatch, error) {
 		}
 	}
 	now := f.c.estimate()
-	return f.round(ctx, now/feedTick*feedTick, time.Duration(due-now+(feedInterval(f.ranges)-feedTick)*3/4))
+	return f.round(ctx, now/feedTick*feedTick, time.Duration(due-now+(feedInterval(f.ranges)-feedTick)*7/8))
 }
 
-// feedInterval grows with the root of the ranges, and so does what a feed costs in a second. A change waits for up to two
-// intervals, so that stops at 230 ms. Beyond 8,000 ranges the interval grows with them, and the cost no more.
+// feedInterval grows with the root of the ranges, and so does what a feed costs in a second. Beyond 8,000 that grows no more.
 func feedInterval(ranges int) int64 {
-	return feedTick * int64(max(1, min(math.Ceil(math.Sqrt(float64(ranges)/110)), 7), float64(ranges/1150)))
+	return feedTick * int64(max(1, math.Ceil(math.Sqrt(float64(ranges)/110)), float64(ranges/900)))
 }
 
 func (f *follower) round(ctx context.Context, latest int64, spread time.Duration) (ChangeBatch, error) {
-	r, width := &feedRound{c: f.c, account: f.c.accountOf(ctx)}, int64(feedWidth)
-	if r.account != nil {
-		width = min(max(r.account.Limit()/feedsShare/(askBytes+feedPageBytes), leastFeedWidth), width)
-	}
-	r.slots, f.last = make(chan struct{}, width), r
+	r := &feedRound{c: f.c, account: f.c.accountOf(ctx), slots: make(chan struct{}, feedWidth)}
+	f.last = r
 	if r.Round = f.cursor.Begin(latest, r.fits); r.Behind {
 		spread = 0
 	}
