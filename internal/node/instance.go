@@ -103,7 +103,8 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.store, err = store.Start(store.Config{
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, SystemPolled: true, Workers: cfg.Workers, Seed: rand.Uint64(), Epoch: sleep.LastPoint(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Counted: n.countedSyncs, Logger: cfg.Logger,
-		Halted: n.halted, LostSector: n.lostSector, BadPage: n.badPage, Spared: in.spared, OnSlowWrite: (&meter.SlowWrites{Logger: cfg.Logger}).Note,
+		Loading: func(replicas int) { allowBookkeeping(replicas, replicas) },
+		Halted:  n.halted, LostSector: n.lostSector, BadPage: n.badPage, Spared: in.spared, OnSlowWrite: (&meter.SlowWrites{Logger: cfg.Logger}).Note,
 		Unproven: n.takingOver || saved.Copied(n.company()), Farewell: n.claimant.proof(), Recoverer: n.transactions.Recoverer(),
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
 		Versions: storeenv.Versions{Newest: cfg.versions().Newest, Cluster: in.version},

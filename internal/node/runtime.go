@@ -22,8 +22,9 @@ const enoughCores, spareProcessors = 4, 2
 // heapLimit is the one that TuneRuntime has set, or 0.
 var heapLimit atomic.Int64
 
-// These are the heap that a replica and a route take, with half as much again for garbage. The first freeBookkeeping are within node.memory.
-const replicaBytes, routeBytes, freeBookkeeping = 9 << 10, 1200, 64 << 20
+// These are the heap that a replica and a route take while all ranges hold elections, with half as much again for garbage.
+// The first freeBookkeeping are within node.memory.
+const replicaBytes, routeBytes, freeBookkeeping = 16 << 10, 1200, 64 << 20
 
 // allowBookkeeping puts the ranges' memory on top of the limit. No collection can free it, and they would take all the processors to try.
 func allowBookkeeping(replicas, routes int) {

@@ -83,6 +83,8 @@ type Config struct {
 	// ReconcileShare is what each replica adds to the time between an idle range's
 	// checks; 0 is a millisecond.
 	ReconcileShare time.Duration
+	// Loading, if it is set, is told about how many replicas the store has, before they take their memory.
+	Loading func(replicas int)
 	// FeignedReplicas is for simulations. The store paces its idle ranges as if it had so many more.
 	FeignedReplicas int
 	// Epoch is a moment just past, from which Start counts monotonic time. Idle timers ring at round times since then.

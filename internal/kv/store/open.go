@@ -189,6 +189,9 @@ func (s *opening) openReplicas(cfg Config, random *rand.Rand) error {
 	}
 	s.control = newControl(s.Store, random.Uint64()>>32)
 	hostOf := func(rangeID uint64) replica.Host { return s.workerOf(rangeID) }
+	if cfg.Loading != nil {
+		cfg.Loading(len(s.env.Log.Ranges()))
+	}
 	replicas, err := replica.LoadAll(&s.env, hostOf)
 	if err != nil {
 		return err
