@@ -71,6 +71,22 @@ A first try took 54 s, and was blamed on the rounds. It had `awk` as its reader,
 
 At 5,000 transfers a second on ten ranges, `seam watch --json` of everything raised their p99 from 20 and 11 ms to 26 and 34 ms. It shared their cores. A feed's reads wait for locks, but claim no keys (R33).
 
+### A try for half a second
+
+With 8,000 ranges the interval is 295 ms, and a round spreads its reads over 230 more. So no p99 under 525 ms is possible. I also guessed that 384 reads at a time, each waiting for an entry, made a round overrun.
+The trial had an interval of 230 ms, a spread of 147, 2,048 reads at a time, and a sort that follows no pointers. These ran in turn on a quiet 32-core machine, at 550,000 ops/s for 9 s with no fault.
+
+| | feed of all: p50, p99 | feed of one key: p99 | write p99 | CPU for an op |
+| --- | --: | --: | --: | --: |
+| before | 447, 692 ms | 50 ms | 34 ms | 32.8 µs |
+| the trial | 344, 595 | 109 | 45 | 33.7 |
+| before | 445, 677 | 45 | 25 | 32.8 |
+| the trial | 380, 693 | 111 | 84 | 33.4 |
+
+**The guess was wrong, and the target is missed.** The reads came in bursts that slowed the writes, and the end of a round came no sooner. The trial was taken back, except for the sort, which was not timed alone.
+It is in "client: keep a wide feed's round within half a second". What stands in the way is a read and often an entry for each busy range in each round, about 50 µs.
+A store would have to give the changes of all its busy ranges in one answer, under its floor.
+
 ## What the storms found
 
 Neither the simulator nor the scenario `feed` has found a wrong change. One mutant survived, and was no fault: it let in a change at the key where a round ends, which has always been read already.

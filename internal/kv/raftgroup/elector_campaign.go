@@ -30,6 +30,8 @@ const (
 	maxBackoffShift = 4
 	// timeWithin is how long awaitsTime waits.
 	timeWithin = 3 * time.Second
+	// A turn that comes lateTurn after its time shows that the worker has a backlog, which a wanted range would wait behind.
+	lateTurn = 200 * time.Millisecond
 )
 
 type election struct {
@@ -46,6 +48,8 @@ type election struct {
 
 	campaignAt time.Duration
 	campaigns  int
+	// wanted is set once a caller has asked for a leader.
+	wanted bool
 	// unsureSince is when awaitsTime first put one off.
 	unsureSince time.Duration
 	// yieldedIn is the last term that it left to a rival. It does so once, since that one may be unable to win.
@@ -55,12 +59,15 @@ type election struct {
 
 func (e *Elector) tick() {
 	if e.lead != 0 && !e.trustsLeader() {
+		if e.putOff && e.probedAt == 0 && !e.hasTurn(e.env.Rush()) {
+			return
+		}
 		e.env.Counters.Failovers.Add(1)
 		e.forgetLeader()
 	}
 	if e.lead != 0 {
 		e.watchLeader()
-	} else if e.campaignDue() {
+	} else if e.campaignDue() && (e.rush == 0 || e.wanted || e.hasTurn(e.rush)) {
 		e.campaign()
 	}
 }
@@ -81,7 +88,7 @@ func (e *Elector) peerChanged(c peers.Change, member bool) bool {
 		return false
 	case e.env.Rush() > 0 && (c.Restarted || c.Health == peers.Silent) && e.probedAt == 0 && e.log.lastIndex() <= e.log.meta.Commit:
 		e.putOff, e.leaderEnded = true, e.leaderEnded || c.Restarted
-		e.clock.WakeIn(time.Duration(e.clock.Rand().Int64N(int64(e.env.Rush()) + 1)))
+		e.drawTurn(e.env.Rush())
 		return false
 	case c.Restarted:
 		e.forgetLeader()
@@ -95,10 +102,26 @@ func (e *Elector) trustsLeader() bool {
 	return store != 0 && !e.leaderEnded && !unanswered && e.env.Peers.Health(store) != peers.Silent && !e.tally.tooSickToLead(store)
 }
 
+func (e *Elector) expectRush() { e.rush = e.env.Rush() }
+
+func (e *Elector) drawTurn(rush time.Duration) {
+	e.campaignAt = e.clock.Now() + time.Duration(e.clock.Rand().Int64N(int64(rush)+1))
+	e.clock.WakeAt(e.campaignAt)
+}
+
+// hasTurn draws another if this one is late. So idle ranges go as fast as the store can, and no faster.
+func (e *Elector) hasTurn(rush time.Duration) bool {
+	if rush > lateTurn && e.clock.Now() > e.campaignAt+lateTurn {
+		e.drawTurn(rush)
+	}
+	return e.clock.Due(e.campaignAt)
+}
+
 // Wanted is for a follower that a caller has asked, which ends any wait for its turn. It reports whether it has a leader to send the caller to.
 func (e *Elector) Wanted() bool {
-	if e.lead == 0 && e.rush != 0 && e.campaigns == 0 {
-		e.campaignAt = min(e.campaignAt, e.clock.Now()+e.staggerWithin(0))
+	if e.lead == 0 && e.rush != 0 && !e.wanted {
+		e.wanted, e.campaigns = true, 0
+		e.campaignAt = min(e.campaignAt, e.clock.Now()+e.stagger())
 		e.clock.WakeAt(e.campaignAt)
 	}
 	e.ProbeLeader()
@@ -182,11 +205,9 @@ func (e *Elector) forgetLeader() {
 
 // stagger is this replica's wait before a first campaign. The order of voters
 // differs from range to range, so a dead store's leaders scatter.
-func (e *Elector) stagger() time.Duration { return e.staggerWithin(e.rush) }
-
-func (e *Elector) staggerWithin(rush time.Duration) time.Duration {
+func (e *Elector) stagger() time.Duration {
 	voters := e.tally.ReachableVoters()
-	wait := time.Duration(e.clock.Rand().Int64N(int64(campaignStagger/3 + rush)))
+	wait := time.Duration(e.clock.Rand().Int64N(int64(campaignStagger/3 + e.rushUnlessWanted())))
 	self, _ := e.env.Cluster().Store(e.env.Store)
 	if self.Draining || self.Leaving || e.config.state.HasDiverged(e.id) || e.env.Space() != storeenv.Ample {
 		return wait + 2*CampaignRetry
@@ -201,7 +222,14 @@ func (e *Elector) staggerWithin(rush time.Duration) time.Duration {
 }
 
 func (e *Elector) campaignBackoff() time.Duration {
-	return e.clock.Jitter(CampaignRetry<<min(e.campaigns, maxBackoffShift) + e.rush)
+	return e.clock.Jitter(CampaignRetry<<min(e.campaigns, maxBackoffShift) + e.rushUnlessWanted())
+}
+
+func (e *Elector) rushUnlessWanted() time.Duration {
+	if e.wanted {
+		return 0
+	}
+	return e.rush
 }
 
 // campaignAfresh forgets the campaigns that have failed, since the next may not, and returns when that is due.

@@ -59,7 +59,7 @@ func (g *Group) Start() { g.host.AfterLog(func() { g.start(g.elector.stagger()) 
 // StartAmong is Start for one of so many replicas that a store has loaded.
 func (g *Group) StartAmong(replicas int) {
 	g.env.NoteReplicas(replicas)
-	g.elector.rush = g.env.Rush()
+	g.elector.expectRush()
 	g.Start()
 }
 
