@@ -49,7 +49,14 @@ In one run of `backup-partial`, two of five nodes were away twice for 27 s under
 `TestWeekOfFollowing` writes ten days of rounds, with a full backup after each longest chain. From the eighth day it prunes to a week, counts the files that are left, and restores old and random times.
 Each request takes 30 ms of simulated time. It found no wrong restore and no file left over, but two commands that were too slow.
 
-WEEKTABLE
+| 2,000 rounds a day, simulated time | before | after |
+| --- | --- | --- |
+| pruning a day | 80 s | 72 s |
+| listing | 0.5 s | the same |
+| restoring the longest chain | 27 s | the same |
+| verifying a week | 46 minutes | 5.8 minutes |
+
+A busy cluster has 43,200 rounds a day, so by proportion those are 26 minutes, 10 s, 10 minutes and two hours. That size was not run.
 
 A verify read one manifest at a time, and now reads eight. A prune deleted eight data files at a time, which would not keep up with a cluster that writes a hundred in each round, and now deletes 64.
 It still deletes the manifests one by one, newest first, since an interrupted prune must leave no break. Manifests are still not rolled up.
