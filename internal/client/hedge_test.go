@@ -90,6 +90,24 @@ func TestFollowerReadsPassOverASlowNodeUntilItRecovers(t *testing.T) {
 	})
 }
 
+func TestFollowerReadsPassOverANodeThatIsQuickOnlyForBeingBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 3)
+		c, nodes := timedClient(f)
+		mustPut(t, c)
+		nodes[0].latency.nanos.Store(int64(200 * time.Millisecond))
+		nodes[1].latency.nanos.Store(int64(200 * time.Millisecond))
+		nodes[2].slow.Store(true)
+		f.sightings()
+		if _, err := c.Get(testContext(t), key, Recent()); err != nil {
+			t.Fatal(err)
+		}
+		if store := f.sightings()[0].store; store != 2 {
+			t.Errorf("store %d was asked", store)
+		}
+	})
+}
+
 func TestLatencyShowsANodeThatIsMostlyQuick(t *testing.T) {
 	var steady, uneven latency
 	for i := range 200 {
