@@ -56,3 +56,4 @@ A restart of every node loses the outage, two seconds, and up to five that were 
 **The checks.** [The model](../../internal/testing/model/ages/doc.go) has 412,000 states, and 942,000 where no store stays up for the key's life. Each of its six guards is needed. A first version had both at once, and 12 million.
 The simulator keeps the marks with the store's own code and holds each verdict to the true time, but does not run the sweeper's transaction. The scenario `expiry` does, on real nodes.
 At full size it restarts all three twelve times, with a life of 10 s and one clock a year off. In one run 3,684 keys expired while no node had been up that long, and the youngest was 15 s old.
+With the marks left out of the sweeper's test, it failed: a key went within 5.4 s of its put. That run had a second writer, which was not needed and is gone.

@@ -25,4 +25,4 @@ The other two pairs put the cost at 3 to 6%, which is less than the runs differ 
 
 Logging the first few that pass the threshold would show only those just above it. So a node keeps the four slowest of each two seconds. A transaction notes three times and three keys as it goes, and a line is made only for one that is kept.
 Single writes were first left out, since the server answers those in groups and no longer has their requests by then. The range's leader still has them, with the times of their arrival and proposal, so it now logs them as it answers.
-That costs two subtractions and a comparison for each write. In an overload every write is slow, so one that is no slower than the fourth of its window takes no mutex, and the line has no count. A write that never applies is not logged.
+That costs two subtractions and a comparison for each write, which was two samples of 375 in one profile of the ledger on crowded cores. In an overload every write is slow, so one that is no slower than the fourth of its window takes no mutex, and the line has no count. A write that never applies is not logged.

@@ -2051,6 +2051,7 @@ Their author changed these with the rule (R72). No second reader has judged them
 | `TestNothingExpiresWhenASlowClockIsOutvoted` | Its last part tested `Outlived`, which is gone. `TestStormsWithExpiry`, the model of ages and the scenario `expiry` hold the marks to the true time. Its mutant `expiry-after-a-start` went with it. |
 | `TestKeysExpireAndNeverEarly` | Keys are now due about three seconds later, so its writers wait 1 to 6 s in place of 1 to 2, and still race the deletion. Its limits are the same. |
 | `TestNoKeyAgesByALeapOfTheClock`, `TestPausedSweeperDeletesNothingThatIsNoLongerDue` | They give the sweeper a saved mark in place of a stub of `Aged`. They assert the same. |
+| The new scenarios `cards` and `expiry` | Each needed a quick machine. Under the race detector on crowded cores, `cards` failed because no capture came within a hold's 0.3 s, and its one payroll took about 100 s in short attempts. A hold now lasts up to eight commits, an attempt's time grows with its size, and the run goes on until it has had each outcome. The small `expiry` makes up to twelve rounds of restarts, until a key has expired, in place of three. They check the same. |
 
 ## Encryption
 

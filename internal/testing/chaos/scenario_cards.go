@@ -32,7 +32,7 @@ func cardsScript(full bool) Script {
 	duration := sized(full, 90*time.Second, 10*time.Second)
 	names := sized(full, []string{"kill", "kill-majority", "kill-all", "flap", "stop", "pause", "wipe", "partition", "mute", "deafen"}, []string{"kill", "pause"})
 	return Script{nodes: 4, settings: override(StormSettings, []string{"range.max-bytes=128KiB"}), play: func(r *run) error {
-		c, err := client.New(client.Config{Endpoints: r.endpoints, TLS: r.secure, Insecure: r.secure == nil})
+		c, err := r.dialInternal()
 		if err != nil {
 			return err
 		}
@@ -50,16 +50,13 @@ func cardsScript(full bool) Script {
 		workers.Go(func() error { return b.payWages(storm) })
 		r.startWorkload()
 		r.startReshaping()
-		err = errors.Join(r.dealNamed(names, duration), r.heal())
+		err = errors.Join(r.dealNamed(names, duration), r.heal(), await(r.ctx, 3*settleLimit, b.hadEachOutcome))
 		calm()
-		if err := errors.Join(err, workers.Wait()); err != nil {
+		if err := errors.Join(workers.Wait(), err); err != nil {
 			return err
 		}
 		r.measure("%v", b.counts)
-		for _, kind := range []string{"capture", "void", "release", "payroll", "capture CONDITION_FAILED", "bent INVALID"} {
-			err = cmp.Or(err, expect(b.counts[kind] > 0, "there was no %s", kind))
-		}
-		return cmp.Or(b.audit(), err)
+		return b.audit()
 	}}
 }
 
@@ -78,6 +75,15 @@ type cardLedger struct {
 type posting struct {
 	*apipb.Transaction
 	at int64
+}
+
+func (b *cardLedger) hadEachOutcome(context.Context) (err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, kind := range []string{"capture", "void", "release", "payroll", "capture CONDITION_FAILED", "bent INVALID"} {
+		err = cmp.Or(err, expect(b.counts[kind] > 0, "there was no %s", kind))
+	}
+	return err
 }
 
 // units are each beyond 64 bits.
@@ -111,7 +117,7 @@ func (b *cardLedger) commit(kind, id string, t *apipb.Transaction) (applied bool
 	t.RequestId = new(b.prefix + kind + "/" + id)
 	resp, refusal := new(apipb.CommitResponse), (*apipb.Error)(nil)
 	if err := await(b.r.ctx, 3*settleLimit, func(ctx context.Context) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(t.Operations))*3*time.Millisecond)
 		defer cancel()
 		refusal, err = b.vias[rand.N(len(b.vias))].(*publicAPI).call(ctx, "Commit", t, resp)
 		return cmp.Or(err, expect(refusal == nil || refusal.Reason > apipb.Error_REFUSED, "%v", refusal))
@@ -140,14 +146,15 @@ func (b *cardLedger) commit(kind, id string, t *apipb.Transaction) (applied bool
 // shop takes one hold after another through its life.
 func (b *cardLedger) shop(ctx context.Context, shopper uint64) error {
 	random := b.r.random(70 + shopper)
-	for n := 0; ctx.Err() == nil; n++ {
-		lasts := time.Duration(random.Int64N(int64(300 * time.Millisecond)))
+	for n, took := 0, time.Duration(0); ctx.Err() == nil; n++ {
+		// A hold lasts for a few commits, so that captures race its end however slow the machine is.
+		began, lasts := time.Now(), time.Duration(random.Int64N(int64(max(8*min(took, time.Second), 300*time.Millisecond))))
 		id, payer, expires := fmt.Sprint(shopper, "-", n), b.card(random.IntN(cardCount)), b.c.Now()+int64(lasts)
 		hold := fmt.Sprint(b.prefix, "hold/", expires, "/", id)
 		early := &apipb.Condition{CommitTime: &apipb.Period{Before: &expires}}
 		if held, err := b.commit("authorize", id, move(payer, hold, units(10), true, early)); err != nil {
 			return err
-		} else if !held {
+		} else if took = time.Since(began); !held {
 			continue
 		}
 		var racers errgroup.Group

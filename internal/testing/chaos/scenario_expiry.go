@@ -15,13 +15,13 @@ import (
 	"github.com/seamkv/seam/internal/client"
 )
 
-const keyLife = 10 * time.Second
+const keyLife, mostRounds = 10 * time.Second, 12
 
 // expiryScript restarts every node more often than keys expire. It judges by the true time: a key
 // may be missing from a scan only if its last put was sent at least keyLife before that scan ended.
 func expiryScript(full bool) Script {
 	script := Script{nodes: 3, settings: StormSettings, play: func(r *run) error {
-		c, err := client.New(client.Config{Endpoints: r.endpoints, TLS: r.secure, Insecure: r.secure == nil})
+		c, err := r.dialInternal()
 		if err != nil {
 			return err
 		}
@@ -36,7 +36,7 @@ func expiryScript(full bool) Script {
 		workers.Go(func() error { return e.watch(writing) })
 		r.startWorkload()
 		r.startReshaping()
-		err = errors.Join(e.restartAll(sized(full, 12, 3), full), r.heal())
+		err = errors.Join(e.restartAll(sized(full, mostRounds, 3), full), r.heal())
 		stopWriting()
 		if err := errors.Join(err, workers.Wait()); err != nil {
 			return err
@@ -67,10 +67,17 @@ type expiring struct {
 	youngest time.Duration
 }
 
+func (e *expiring) someGone() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.gone > 0
+}
+
+// restartAll goes on for longer if no key has expired yet, since slow nodes serve for less of each round.
 func (e *expiring) restartAll(rounds int, wrongClock bool) error {
 	r, random := e.r, e.r.random(60)
 	nodes := r.cluster.Nodes()
-	for round := range rounds {
+	for round := 0; round < rounds || round < mostRounds && !e.someGone(); round++ {
 		r.kill(nodes...)
 		first, late := nodes, nodes[:0]
 		if wrongClock && round%3 == 1 { // beside one other node, a clock that is behind gives new keys timestamps that are already due
