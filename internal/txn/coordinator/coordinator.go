@@ -94,12 +94,14 @@ type Stats struct {
 	WrongGuesses uint64
 	// Contended counts those that were sent back, to go to the first coordinator.
 	Contended uint64
+	// Tickets counts the requests that a sequencer has answered in time, and MissedTickets the others.
+	Tickets, MissedTickets uint64
 }
 
 // Plus adds those of another coordinator.
 func (a Stats) Plus(b Stats) Stats {
 	return Stats{a.Transactions + b.Transactions, a.Batches + b.Batches, a.StoodBack + b.StoodBack,
-		a.LostSessions + b.LostSessions, a.WrongGuesses + b.WrongGuesses, a.Contended + b.Contended}
+		a.LostSessions + b.LostSessions, a.WrongGuesses + b.WrongGuesses, a.Contended + b.Contended, a.Tickets + b.Tickets, a.MissedTickets + b.MissedTickets}
 }
 
 // New returns a coordinator.

@@ -116,8 +116,8 @@ func (s *session) timestampsNeeded() *seampb.Ticket {
 func (s *session) useTicket() {
 	k := s.ticketing
 	if s.sequencer = k.ticket.GetSequencer(); k.ticket != nil {
-		s.unanswered = 0
-	} else if s.unanswered++; s.unanswered > 1 {
+		s.unanswered, s.Stats.Tickets = 0, s.Stats.Tickets+1
+	} else if s.unanswered, s.Stats.MissedTickets = s.unanswered+1, s.Stats.MissedTickets+1; s.unanswered > 1 {
 		s.seekAt = s.now + sequencerRest
 	}
 	again := s.unanswered == 1 // the next sequencer is asked first, or the Locks would be exclusive
