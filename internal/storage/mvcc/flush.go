@@ -292,8 +292,8 @@ func (f *flushJob) begin(from []byte) (err error) {
 	path := f.e.newTablePath(len(f.paths))
 	f.paths, f.from, f.size = append(f.paths, path), from, 0
 	blockBytes := f.e.tuning.Levels[0].BlockSize
-	if f.run.end != nil {
-		blockBytes *= 2 // its blocks have few keys, and each takes memory in the index
+	if f.run.end != nil && f.e.outgrowsMemory(f.cursor.Size()) {
+		blockBytes *= 2 // a run's blocks have few keys, and each takes memory in the index
 	}
 	f.table, err = f.e.createTableOf(path, blockBytes)
 	return err

@@ -69,6 +69,12 @@ func (f *flushJob) lookForRun(key []byte) error {
 // leastRunBytes is well above what the tables' indexes can tell apart.
 const leastRunBytes = 256 << 10
 
+// outgrowsMemory reports whether the store, with so many more bytes, is so large that its filters must yield to its indexes.
+func (e *Engine) outgrowsMemory(more int) bool {
+	all, _ := e.space.weighTables()
+	return all+int64(more) > 16*e.opts.CacheBytes
+}
+
 // sameOwner reports whether two stored keys differ only in their timestamps.
 func sameOwner(stored, other []byte) bool {
 	prefix := len(stored) - timestampSize
