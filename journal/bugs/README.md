@@ -619,3 +619,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [An empty bound let every key expire](expiry-of-an-empty-bound.md) | |
 | [An import of an archive brought back a key's oldest value](archive-imported-oldest-first.md) | |
 | [After one long sync, a dead coordinator kept its locks for three times as long](dead-coordinator-after-a-long-sync.md) | |
+| [The first archival had a node rewrite its whole store](reclaim-rewrote-the-store.md) | |

@@ -69,6 +69,16 @@ Three things are weaker than with two syncs:
 - The frame and its copy share one flush. A disk that ignores that flush loses both, where it had to ignore two. Such a disk was [already outside the fault model](../../docs/guarantees.md#outside-the-fault-model).
 - The mark shows a log that was put back alone only if that is over a second old. The engine's note and the sync counter show it as before.
 
+### The first of those stays
+
+A small frame and its copy are three pages. A power cut that garbles all three leaves the same bytes as damage to them after the acknowledgement, so no rule on one disk can open the first and refuse the second.
+Opening both would let damage pass for a tear, which two syncs never did. Two ways of narrowing it were worked out, and not built:
+
+- Checksums of what each sector of a spare held before would let the frame prove its own tear. That helps only if the power cut garbles the copy and spares a sector of the frame, and costs a read of every spare.
+- The store could open as one that may lack its last write, and count in no wide quorum (R19) until each range has recorded it. That would save the refill, but not a salvage after two such disks. It needs a model first.
+
+A salvage now reads the shelves, and so keeps a last frame whose copy is whole, or a segment with one bad page. Shelves are twice as large as at first: a frame that gathered during a sync of 6 ms did not fit, and took three syncs, during which the next grew too.
+
 ## What it gains
 
 Three nodes of 8 cores served 12 million accounts at 550,000 ops/s, with no fault. A trial build changed its way every half second, so that all ways met the same host and the same compactions.

@@ -1,5 +1,7 @@
 # Value files
 
+> Small values that are written in order now stay in the tables: see [runs](runs.md).
+
 A flush writes values of about 50 bytes or more to files of their own, and the tables get pointers. Compactions then write a third as much for the ledger, and the engine writes a third as much in all for large values.
 **For the ledger it costs about 2 µs an op, and it has not been shown to lower the write p99.** The target of a fifth was missed.
 

@@ -24,6 +24,7 @@
 // changes that came before it (R17). Changes that cannot wait for the flush are made durable in packs (packs.go).
 //
 // The flush puts the larger versions in value files, and pointers to them in the tables (values.go, and package valuefile).
+// Keys that are written in order keep their small values, in tables that need no compacting (runs.go).
 //
 // # A read
 //
