@@ -14,7 +14,8 @@ const (
 	// Rounds are shorter once the load is spread. At about a third of the load that began it, all nodes' batches together are this many times smaller.
 	smallerWhenCalm = 6
 	// If a round takes slowRound, the machines are the limit. More batches at once would only be slower, until their transactions ran out of time.
-	slowRound = 200 * time.Millisecond
+	// That is for three nodes, which all have every range. More have room to spare behind a slow coordinator, up to mostSlowRounds.
+	slowRound, mostSlowRounds = 200 * time.Millisecond, 4
 	// lasts is how long a node goes on asking for it, or expecting it, with no further reason.
 	lasts = time.Second
 )
@@ -55,10 +56,11 @@ func (s *spreader) review(now time.Duration, transactions, batches uint64, from,
 	rounds := max(batches-s.batches, 1)
 	size, round := int64((transactions-s.transactions)/rounds), (now-s.began)/time.Duration(rounds)
 	s.began, s.transactions, s.batches = now, transactions, batches
-	if s.full++; size < from || round > slowRound {
+	slow := slowRound * time.Duration(min(max(nodes/3, 1), mostSlowRounds))
+	if s.full++; size < from || round > slow {
 		s.full = 0
 	}
-	goesOn := s.seen.Swap(false) && size > 1 && round <= 2*slowRound && size*nodes*smallerWhenCalm >= from
+	goesOn := s.seen.Swap(false) && size > 1 && round <= 2*slow && size*nodes*smallerWhenCalm >= from
 	if from > 0 && nodes > 1 && (s.full >= fullWindows || goesOn) {
 		s.asksUntil.Store(int64(now + lasts))
 	}

@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,9 +30,10 @@ func TestSpreadingBeginsUnderALastingLoadAndEndsWithIt(t *testing.T) {
 		{"a lull", 3, 5, true, 400, 3, true},
 		{"a light load", 30, 10, true, 400, 3, false},
 		{"slow rounds", 30, 4000, true, 400, 3, false},
+		{"slow rounds among many nodes", fullWindows, 4000, false, 400, 18, true},
 	} {
 		for range c.windows {
-			if c.what == "slow rounds" {
+			if strings.HasPrefix(c.what, "slow rounds") {
 				now += 2 * slowRound
 			}
 			if c.spread {
