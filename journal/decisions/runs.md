@@ -63,3 +63,13 @@ Archival also counted each deleted value as dead room in a value file, wherever 
 - The comparison at full size gave each node its own rule, and ran for 12 minutes. Its sampling script died when the restarted node had no process, before it had printed anything. It had been tried only without faults.
 - I blamed the rewriting on a store that passed for quiet, and then on Pebble's scores. A list of the compactions showed that they went through the keys in order, as only `Reclaim` does.
 - Pebble can cut a range deletion out of a table without writing it. That stays off: the deleted bytes would remain in the file, where no compaction by hand could find them.
+
+## At the real size of a flush
+
+One node had the default buffers, and archived three spans of 12,000 entries a second. Its load put all 930 MiB straight into the lowest level, and no value apart. Archived ranges were cleared whole, and Pebble dropped most of their tables unread.
+`Reclaim` still compacted the rest three times in a minute, and each time wrote some 300 MiB of the live journal beside it. A busy store now counts only what is still on the disk. That was not measured by itself.
+
+## Next
+
+**Packs are written three times.** A split makes its range durable at once, and so does any checkpoint below 8 MB/s. That load wrote 970 MiB to Pebble's log, as much to level 0, and 900 more in compactions that only moved packs down.
+Each of Pebble's flushes ends with receipts, so its table lies over the next one's packs. Cutting them apart would spare the compactions, but dead packs would then stay in level 0, where Pebble drops no table unread.

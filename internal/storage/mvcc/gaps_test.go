@@ -190,6 +190,7 @@ func TestDeletedDataIsCompactedAwayUnderLoad(t *testing.T) {
 	var rs removals
 	rs.add(removal{[]byte("a"), []byte("b"), 100})
 	for call := range int64(deletedWaits + 1) {
-		equal(t, len(rs.take(100, (call+1)*1000, 10, deletedWaits)) > 0, call == deletedWaits)
+		taken, _ := rs.take(100, (call+1)*1000, 10, deletedWaits)
+		equal(t, len(taken) > 0, call == deletedWaits)
 	}
 }

@@ -86,18 +86,18 @@ func (r removal) join(later ...removal) removal {
 
 // take empties the list if it has reached a size, and no more than quiet bytes
 // have been written to the engine since the last call, or it has waited for that too often.
-func (rs *removals) take(enough, written, quiet int64, waits int) []removal {
+func (rs *removals) take(enough, written, quiet int64, waits int) (_ []removal, busy bool) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	busy := written-rs.written > quiet
+	busy = written-rs.written > quiet
 	if rs.written = written; rs.bytes < enough {
-		return nil
+		return nil, busy
 	}
 	if rs.waited++; busy && rs.waited <= waits {
-		return nil
+		return nil, busy
 	}
 	rs.waited = 0
-	return rs.drain()
+	return rs.drain(), busy
 }
 
 // Reclaim compacts the spans from which much was deleted, and prepares memory. It blocks
@@ -129,9 +129,28 @@ func (s *space) reclaim(ctx context.Context, written int64) error {
 		if pressed {
 			enough, share, waits = memTable/256, pressedWorthCompacting, 0
 		}
-		return s.compact(ctx, rs, rs.take(enough, written, memTable/8, waits), share)
+		taken, busy := rs.take(enough, written, memTable/8, waits)
+		if busy && !pressed && s.reweigh(taken) < enough {
+			for _, r := range taken {
+				rs.add(r)
+			}
+			return nil
+		}
+		return s.compact(ctx, rs, taken, share)
 	}
 	return errors.Join(compact(&s.deleted, deletedWorthCompacting, deletedWaits), compact(&s.removed, worthCompacting, math.MaxInt))
+}
+
+// reweigh lowers each removal to what its span still has on the disk, and returns their sum. Pebble drops
+// the tables that lie wholly in a cleared span, and a compaction for the rest also writes their live neighbors.
+func (s *space) reweigh(list []removal) (sum int64) {
+	for i, r := range list {
+		if onDisk, err := s.e.db.EstimateDiskUsage(r.lower, r.upper); err == nil {
+			list[i].bytes = min(r.bytes, int64(onDisk))
+		}
+		sum += list[i].bytes
+	}
+	return sum
 }
 
 // recallRemovals finds what earlier runs deleted and did not compact. The deletions are still in the

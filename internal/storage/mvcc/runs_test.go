@@ -73,6 +73,8 @@ func TestJournalIsWrittenOnceAndFreedWithNoCopying(t *testing.T) {
 			t.Fatalf("Pebble has not dropped the journal's tables:\n%v", e.db.Metrics())
 		}
 	}
+	lower, upper := storedSpan(span("j", "k"))
+	equal(t, e.space.reweigh([]removal{{lower, upper, journalBytes}}) < journalBytes/8, true) // or Reclaim would compact in vain
 	if after := e.Metrics(); after.WrittenBytes > before.WrittenBytes+journalBytes/2 {
 		t.Errorf("clearing the journal took %+v to %+v", before, after)
 	}
