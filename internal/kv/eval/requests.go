@@ -84,11 +84,13 @@ func (a *attempt) stamp(date int64) int64 { return max(a.s.Closed, a.proposed.La
 
 func (a *attempt) byRequestID(out *seampb.Response) error {
 	id := requestRecordID(a.w.RequestId)
+	a.b.PrefetchRecord(a.w.Key, id)
+	fingerprint := fingerprintOf(a.w) // meanwhile
 	switch f, record, spilled, err := a.find(id); {
 	case err != nil:
 		return err
 	case f == steps.Recorded:
-		err := a.answerWith(record, fingerprintOf(a.w), out)
+		err := a.answerWith(record, fingerprint, out)
 		if out != nil && a.deletesSpan() {
 			out.Replayed, out.Request = true, a.unprovedPiece(out)
 		}
@@ -102,7 +104,7 @@ func (a *attempt) byRequestID(out *seampb.Response) error {
 	case a.proposed.NamesFull:
 		return refuse(out, &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.WhyNamesFull})
 	}
-	return a.evaluateAndRecord(id, a.stamp(a.w.Date), fingerprintOf(a.w), out)
+	return a.evaluateAndRecord(id, a.stamp(a.w.Date), fingerprint, out)
 }
 
 func (a *attempt) spill(out *seampb.Response) error {

@@ -111,6 +111,11 @@ func (b *Batch) noteRemovals() {
 // announce tells the cache what was committed.
 func (b *Batch) announce() {
 	for i := range b.changes.List {
+		if i%prefetch.Group == 0 {
+			for _, c := range b.changes.List[i:min(i+prefetch.Group, len(b.changes.List))] {
+				b.e.cache.PrefetchRoom(c.Hash)
+			}
+		}
 		c := &b.changes.List[i]
 		stored := b.changes.Key(c)
 		if at := kindOffset(stored); c.Op == buffer.Set && at >= 0 && stored[at] == kindVersion {

@@ -64,6 +64,15 @@ func (c *Cache) Prefetch(group []Sought) {
 	runtime.KeepAlive(c)
 }
 
+// PrefetchRoom has the processor load where Committed will put a version. Like Prefetch, it takes no lock.
+//
+//go:norace
+func (c *Cache) PrefetchRoom(hash uint64) {
+	s := c.shardOf(hash)
+	prefetch.Slice(s.peek(s.end))
+	runtime.KeepAlive(c)
+}
+
 // peek returns the ring from a position on, or nil if no node's fields can be there.
 func (s *shard) peek(position uint64) node {
 	if n := s.ring[position%uint64(len(s.ring)):]; position != 0 && len(n) >= nodeKey {
