@@ -73,12 +73,15 @@ func (w *worker) publish(replicas []*replica.Replica) error {
 	return nil
 }
 
+// usualEntry is the most bytes of an entry that are fetched ahead. A swap of a small value has so many.
+const usualEntry = 640
+
 // prefetchVersions has the lookups of the next few writes of each replica wait for memory together.
 func (w *worker) prefetchVersions(group []*replica.Replica) {
 	ahead, engine := &w.ahead, w.store.env.Engine
 	for _, r := range group {
 		for _, entry := range r.Raft().NextEntries() {
-			prefetch.Slice(entry)
+			prefetch.Whole(entry[:min(len(entry), usualEntry)])
 		}
 		r.Raft().Log().PrefetchMark()
 		r.Requests().PrefetchProposal(0)
