@@ -7,8 +7,8 @@ import (
 )
 
 // Each of many clients has too few requests under way for a cork, so nearly every answer has a write of its own, which
-// costs more than its request did. That matters only while the node has no processor to spare. A sender then lets all other
-// goroutines that are ready go first, and takes along what they have answered meanwhile (journal/decisions/many-clients.md).
+// costs more than its request did. That matters only while the node has no processor to spare. A stream then lets all other
+// goroutines that are ready go first, and takes what they have answered and its client has sent meanwhile (journal/decisions/many-clients.md).
 // Unlike a timer, that never leaves a processor idle.
 const (
 	manyStreams = 16
@@ -24,10 +24,18 @@ type crowding struct {
 	usual, probed atomic.Int64
 }
 
-// thin runs under mu, and reports whether the stream is one of many that each have few answers.
-func (st *stream) thin() bool { return !st.cork.IsBusy() && st.s.metrics.Streams.Load() >= manyStreams }
+// stepBack comes before the stream's answers are taken. For the reader that is also before its next read.
+func (st *stream) stepBack() {
+	if st.s.metrics.Streams.Load() < manyStreams {
+		return
+	}
+	st.mu.Lock()
+	corked := st.cork.IsBusy()
+	if st.mu.Unlock(); !corked {
+		st.s.crowding.stepBack(st.s.epoch)
+	}
+}
 
-// stepBack comes before a thin stream's sender takes its answers.
 func (c *crowding) stepBack(epoch time.Time) {
 	began := time.Since(epoch)
 	due := began-time.Duration(c.probed.Load()) >= probeEvery

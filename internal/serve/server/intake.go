@@ -95,7 +95,7 @@ func (in *intake) submit(last bool) error {
 	st, err := in.st, in.st.ctx.Err()
 	if err == nil {
 		st.mu.Lock()
-		st.holding, st.pinged = in.framed && last && !in.split && len(in.requests) <= readGroup && !(st.thin() && st.s.crowding.crowded.Load()), st.pinged || in.pinged
+		st.holding, st.pinged = in.framed && last && !in.split && len(in.requests) <= readGroup, st.pinged || in.pinged
 		st.mu.Unlock()
 		in.witness()
 		in.sort()

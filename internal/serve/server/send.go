@@ -10,6 +10,7 @@ import (
 // answer follows each batch, so that its words and quick responses share a packet. For a small
 // batch, waking the sender's thread would cost more than all the rest.
 func (st *stream) answer(conn batches) error {
+	st.stepBack()
 	st.mu.Lock()
 	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued() && !st.woken
 	st.holding = false
@@ -34,11 +35,7 @@ func (st *stream) send(conn batches) error {
 		case <-conn.Context().Done():
 			return conn.Context().Err()
 		}
-		st.mu.Lock()
-		thin := st.thin()
-		if st.mu.Unlock(); thin {
-			st.s.crowding.stepBack(st.s.epoch)
-		}
+		st.stepBack()
 		if st.s.hung() {
 			return errHung // the client then sends elsewhere what the store is sitting on
 		}
