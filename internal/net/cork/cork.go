@@ -57,9 +57,6 @@ func (c *Cork) Holds(now time.Duration, weight int) bool {
 	return true
 }
 
-// IsBusy reports whether the connection has lately had enough messages to hold some.
-func (c *Cork) IsBusy() bool { return c.busy }
-
 // Wrote says that all that was queued has been taken.
 func (c *Cork) Wrote(now time.Duration) {
 	if c.holding {

@@ -10,9 +10,8 @@ import (
 // answer follows each batch, so that its words and quick responses share a packet. For a small
 // batch, waking the sender's thread would cost more than all the rest.
 func (st *stream) answer(conn batches) error {
-	st.stepBack()
 	st.mu.Lock()
-	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued() && !st.woken
+	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued()
 	st.holding = false
 	st.mu.Unlock()
 	switch {
@@ -35,7 +34,6 @@ func (st *stream) send(conn batches) error {
 		case <-conn.Context().Done():
 			return conn.Context().Err()
 		}
-		st.stepBack()
 		if st.s.hung() {
 			return errHung // the client then sends elsewhere what the store is sitting on
 		}

@@ -115,11 +115,10 @@ type Server struct {
 	// These are times since epoch.
 	overloadedUntil, shutUntil atomic.Int64
 
-	hot      hotKeys
-	feeds    feedReports
-	readers  chan lentReads
-	large    largeReads
-	crowding crowding
+	hot     hotKeys
+	feeds   feedReports
+	readers chan lentReads
+	large   largeReads
 	// refusals limits the lines of the log about admin actions by those who are no admins.
 	refusals *rate.Limiter
 	// turningAway bounds the connections that are being told that there is no place, and turnedAway the lines about them.
