@@ -102,6 +102,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [steady-tail](decisions/steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
 | [pauses](decisions/pauses.md) | What holds a node up apart from its disk, and can collections be made cheaper? |
 | [other-traffic](decisions/other-traffic.md) | What do large values, bursts and many splits and merges do to the p99? |
+| [cost-of-an-op](decisions/cost-of-an-op.md) | What does waiting for memory cost an op, in the nodes and the client, and how far is the peak from PostgreSQL's? |
 | [many-clients](decisions/many-clients.md) | Why do 64 clients halve the peak, and does a bound on a node's writes help? |
 | [fewer-writes](decisions/fewer-writes.md) | What does spacing out a busy connection's writes gain, and which older tunings gain nothing? |
 | [sharing-the-disk](decisions/sharing-the-disk.md) | What do flushes and compactions cost the log's syncs, at full size? |

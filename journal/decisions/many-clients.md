@@ -31,6 +31,25 @@ With 12,288 in flight and no slots, 4 clients got 405,000 ops/s and 64 got 246,0
 The driver got fewer packets, and the peak did not move. In a closed loop an answer that is held also holds back the next request, so the batches between the nodes shrink instead.
 "server: bound the writes to all clients together" is undone by "server: take the bound on writes out again".
 
+## Stepping back lost too
+
+A slot leaves a processor idle while answers wait. So the next try had no timer: with 16 streams or more, and goroutines waiting over 100 µs for a processor, a stream called `runtime.Gosched` before it wrote.
+Each row is one run of a few seconds, as above, on the quiet machine. The first set waited 69 s for its host in 308, and the second 114 in 325.
+
+| thousands of ops/s | 4 clients | 64 | 4, with no spare processors | 64, likewise |
+| --- | --- | --- | --- | --- |
+| first set: no stepping back | 244 | 87 | 199 | 144 |
+| the sender steps back, and the reader still writes | | 121 | | |
+| only the sender writes, after one step back; after two | | 107; 128 | | 163 |
+| second set: without any of [that day's savings](cost-of-an-op.md) | 238 | 116 | | |
+| with them, and the reader steps back and writes; after two steps | 282 | 122; 120 | 384 | 133 |
+
+The first set seemed to show a gain, but its runs differ as much by chance: compare 87 with 116, and 199 with 384. In the second, 64 clients gained less than 4 did, and there were still 0.6 writes for each op. **The ratio is now 43%.**
+"server: let thin streams gather their answers while no processor is free" and "server: a crowded node's reader steps back too, and sends its stream's answers itself" are undone by "server: take stepping back out again". The first of those was not timed as it was committed.
+
+Reading costs nearly as much as writing there, 2.6 to 4.5 µs an op, because each request comes in a packet of its own. So the client would have to hold requests too.
+A node of one core was quicker without its spare processors in four pairs of five.
+
 ## The floor
 
 At this concurrency a connection has 8 requests in flight. If all 8 shared one read and one write, those would add about 1.3 µs to 9.3, and leave 87% of the peak.
