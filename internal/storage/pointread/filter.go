@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -87,11 +86,16 @@ type filterWriter struct{ *filterScratch }
 
 type filterScratch struct{ hashes, rows []uint64 }
 
-var filterScratches = sync.Pool{New: func() any { return new(filterScratch) }}
+// filterScratches has one for a flush and one for a compaction. Each is half as large as a table, and a sync.Pool would keep one for every processor.
+var filterScratches = make(chan *filterScratch, 2)
 
 func (w *filterWriter) AddKey(prefix []byte) {
 	if w.filterScratch == nil {
-		w.filterScratch = filterScratches.Get().(*filterScratch)
+		select {
+		case w.filterScratch = <-filterScratches:
+		default:
+			w.filterScratch = new(filterScratch)
+		}
 	}
 	if hash, n := filterHash(prefix), len(w.hashes); n == 0 || hash != w.hashes[n-1] {
 		w.hashes = append(w.hashes, hash)
@@ -106,7 +110,10 @@ func (w *filterWriter) Finish(dst []byte) []byte {
 	dst = slices.Grow(dst, groups*maxWidth*8)
 	substitute(w.rows, dst[len(dst):][:groups*maxWidth*8])
 	w.hashes = w.hashes[:0]
-	filterScratches.Put(w.filterScratch)
+	select {
+	case filterScratches <- w.filterScratch:
+	default:
+	}
 	w.filterScratch = nil
 	return dst[:len(dst)+groups*maxWidth*8]
 }
