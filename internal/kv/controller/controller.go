@@ -116,10 +116,14 @@ type Host interface {
 // mergesPerSecond bounds the automatic merges that one store's leaders begin.
 const mergesPerSecond = 100
 
+// idleTransfersPerSecond bounds the leaders that a store of very many hands over though they have no load, and it could keep them.
+const idleTransfersPerSecond = 200
+
 // Pacing spreads out the work of all of a store's leaders. It is safe for concurrent use.
 type Pacing struct {
 	reconcileShare time.Duration
 	merges         *rate.Limiter
+	idleTransfers  *rate.Limiter
 	deletedMoves   *rate.Limiter // bytes
 	learners       learnerPace
 	// checkedUntil is when the consistency checks begun so far will have been within their rate.
@@ -133,7 +137,8 @@ type Pacing struct {
 func NewPacing(s *settings.Settings, reconcileShare time.Duration) *Pacing {
 	return &Pacing{
 		reconcileShare: reconcileShare, merges: rate.NewLimiter(mergesPerSecond, mergesPerSecond/10),
-		deletedMoves: rate.NewLimiter(deletedMoveRate(s), int(placement.DeletedMoves(s))),
+		idleTransfers: rate.NewLimiter(idleTransfersPerSecond, idleTransfersPerSecond/5),
+		deletedMoves:  rate.NewLimiter(deletedMoveRate(s), int(placement.DeletedMoves(s))),
 	}
 }
 

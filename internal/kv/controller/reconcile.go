@@ -85,6 +85,12 @@ func (ctl *Controller) leisure() time.Duration {
 	return ctl.env.Rush()
 }
 
+// transferCanWait keeps a store's idle leaders from moving faster than its peers can take them. Such transfers time out, and end in elections.
+func (ctl *Controller) transferCanWait(step placement.Step) bool {
+	optional := step.Action == placement.Transfer && !step.Repair && ctl.state().Steady()
+	return optional && ctl.leisure() > 0 && !ctl.pacing.idleTransfers.AllowN(ctl.paceTime(), 1)
+}
+
 // reconcile first finishes what is under way. It reports whether the range needs nothing.
 func (ctl *Controller) reconcile() (idle bool) {
 	ctl.replicator.Review()
@@ -130,7 +136,7 @@ func (ctl *Controller) yieldsToScans() bool {
 // split, move, collect history, check its replicas, and last of all merge.
 func (ctl *Controller) beginChange() (idle bool) {
 	state, step := ctl.state(), ctl.nextPlacement()
-	if ctl.holdsBack(step) {
+	if ctl.holdsBack(step) || ctl.transferCanWait(step) {
 		step = placement.Step{}
 	}
 	ctl.askPartiesForCopies()
