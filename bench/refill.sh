@@ -21,7 +21,7 @@ start() {
 get() { curl -s "http://127.0.0.1:$((port + 2 * $1 + 1))/$2"; }
 metric() { get "$1" metrics | awk -v name="$2" '$1 == name { printf "%.0f", $2 }'; }
 sent() { for ((i = 0; i < last; i++)); do get $i metrics; done | awk '$1 == "seam_peer_sent_bytes_total{lane=\"bulk\"}" { n += $2 } END { printf "%.0f", n }'; }
-ledger() { exec taskset -c "$driver" "$seam" bench ledger --seed 1 --reuse --accounts "$accounts" --rate "$rate" "$@"; }
+ledger() { exec taskset -c "$driver" "$seam" bench ledger --seed 1 --reuse --accounts "$accounts" --rate "$rate" --span-entries 1 "$@"; }
 short() { "$seam" status --json | jq -e '.under_replicated > 0' >/dev/null; }
 # The median and the worst of the write p99s of some seconds.
 p99() { awk -v from="$1" -v to="$2" '$1 + 0 > from && $1 + 0 <= to + 1 { print $3 }' "$dir/seconds" | sort -n | awk '{ v[NR] = $1 } END { print v[int((NR + 1) / 2)] "/" v[NR] }'; }
@@ -30,7 +30,7 @@ for ((i = 0; i < nodes; i++)); do start $i; done
 until "$seam" init >/dev/null 2>&1; do sleep 0.3; done
 until [ "$(get $last readyz)" = ok ]; do sleep 0.3; done
 (ledger --ranges "${RANGES:-48}" --duration 1s --settle "${SETTLE:-5s}" >/dev/null 2>&1)
-ledger --duration 1h --each-second >"$dir/seconds" 2>&1 &
+ledger --duration 20m --each-second >"$dir/seconds" 2>&1 &
 pids+=($!)
 until [ "$(grep -c '^[0-9]\{10\}' "$dir/seconds")" -ge 8 ]; do sleep 0.5; done
 calm=$EPOCHSECONDS

@@ -48,10 +48,29 @@ It asks the other ranges' stores only whether they answer. A range with no major
 | and merging a long run of routes with the whole table, in steps that double | 2.0 | 33 |
 | and sorting them by eight bytes at a time, with prefetching | 1.6 | **29** |
 
-**That misses the target of 20 s.** Half of it is the collector, since a route is eight objects and 730 bytes. Routes that were kept encoded would mend that, and take a fifth of the memory.
+That missed the target of 20 s, and [later runs](#comparing-directories) are about at it. Half of it is the collector, since a route is eight objects and 730 bytes. Routes that were kept encoded would mend that, and take a fifth of the memory.
 
 A status judged each range by itself, which took 0.79 s for 200,000 and 10.7 s for 2 million. It now judges one range for each set of voters and leader, unless those stores tell of trouble.
-That takes 0.07 and 0.85 s, so it still grows with the ranges. Running counts in the directory would not, but findings name ranges, and policies go by spans.
+That took 0.07 and 0.85 s, and still grew with the ranges. Running counts in the directory would not, but findings name ranges, and policies go by spans.
+
+So a node now keeps a *census* outside the directory. The map is immutable, so the census finds what has changed by comparing its nodes with those that it last saw. Learning pays nothing for that, and a change of policy starts it afresh.
+With 2 million ranges and 100 elections between two calls, a status takes 5 ms, also beside a dead store, and 57 ms beside a dead zone. The first takes 1.4 s.
+
+### Comparing directories
+
+The benchmark above had flattered a start. Each neighbor sent the node its whole directory, and the node sent it all back to each. Any two new neighbors did the same.
+
+An end that has over 4,096 routes to send now asks for the other's sums, one for each of up to 16,384 parts by range ID, and leaves out the parts that agree. A node gives its sums to one neighbor at a time, and sends nothing large until it has its first directory.
+With three neighbors and 2 million routes, 1.01 routes were sent for each one learned, where by the old code it would be six. The four nodes took 27 s of CPU in all.
+
+| 2 million routes, decoded and learned; single runs | CPU | bytes for each |
+| --- | --- | --- |
+| as before, on a calmer machine | 20.2 s | 733 |
+| routes share their members | 20.2 s | 492 |
+| and the old pieces are not copied first | 25.3 s | 492 |
+| and steps grow fourfold, up to a million | 18.2 s | 492 |
+
+**None of that shows a gain in CPU**, and the runs differ by more than any change. The final steps end at 786,000, and were not timed. Half is still the collector. Sending the routes in key order would let each step touch a small part of the map.
 
 ## A scan of ten keys
 
@@ -93,6 +112,44 @@ So the largest snapshots stay within their budget of 1 GiB. **The target of 250 
 The third run used three of the four cores. The last seems to have had one sender, at its rate.
 
 A megabyte costs the sender 2 ms and the receiver 4, and a transfer does those in turn. The next steps are to ask for a chunk while the last is being staged, and to let a receiver take more than four large snapshots at once.
+
+A chunk now travels while the last is staged, and `snapshot.rate` is 256 MiB. In simulated time the first halves a transfer whose link and disk are equally slow.
+On four crowded cores that three nodes and their caller shared, at 2,000 requests a second, `bench/refill.sh` gave these:
+
+| | bytes sent | MB/s | write p99: calm, refilling |
+| --- | --- | --- | --- |
+| before | 0.67 GB | 132 | 2.7, 21 ms |
+| after | 0.67 GB | 153 | 7.6, 33 ms |
+| after | 1.5 GB | 220 | 5.2, 21 ms |
+
+**So 250 MB/s within the job's limits is still not shown**, nor any gain from more peers. The runs on a quiet machine were lost, since the script asked for an hour's journal and was still loading that when its time ran out.
+Each byte is still copied into fresh memory on both ends, and a receiver rebuilds every table.
+
+## 200,000 ranges
+
+Three nodes shared four cores, on a machine whose load was 40 to 200. Splitting made 1,250 ranges a second at first, and stalled near 185,000. These broke, in this order:
+
+| what | why | now |
+| --- | --- | --- |
+| A node that was 13 ms slow became 540 ms slow, and the nodes took turns at that. | It handed over 40,000 idle leaders within 0.2 s. | Idle ranges do so over the store's *rush*, which is 100 µs for each replica beyond 10,000. |
+| A scan of ten keys took 24 to 34 s, failed, and kept every core busy. | Elections left over 128 gaps among the idle ranges, so it visited them all. The ranges were also empty. | Beyond 20,000 ranges it goes only by floors, and asks again about those that were amid an election. |
+| A store took 58 s to open, with 58% in the collector. | The heap's limit rose only once the node ran. | It rises before the replicas load. Opening takes 24 to 42 s. |
+| After all rebooted, none was ready in 7 minutes. | Elections take more than the 9 KiB that a replica was allowed. Collections made heartbeats late, and each silence queued a visit to every replica. | It is allowed 16 KiB. |
+| A write then waited a minute. | Its range's timer was behind 200,000 that were overdue. | A range that a caller asks for campaigns at once, and the others draw a new turn if theirs comes late. So they do after a failure. |
+| 48,000 transfers timed out on one node, and ended in elections. | The leaders were balanced while the stores were still behind. | A store hands over 200 idle leaders a second, unless it must. |
+
+| after all three reboot; each row adds to the last | the first 15 s of writes: p50, longest | ready |
+| --- | --- | --- |
+| before | 54 s; 43% failed at 60 s | not by 2.5 minutes, when it was stopped |
+| wanted ranges campaign first | 25 s, 57 s | not in 7 minutes |
+| the heap's limit | 61% failed, under the heaviest load | 929 ranges were left at 2.5 minutes |
+| late turns are drawn again | 7.6 s, 50 s | not in 5 minutes |
+| **idle transfers are bounded** | **8.2 s, 23 s** | **117 s** |
+
+These are single runs, and the machine's load differed between them. Some also had a full backup to begin. In the last, a killed node then held a write up for 1.0 s at most, and an idle node took 3% of a core.
+A scan of ten keys took 0.24 s, and once 6.4 s beside writes to idle ranges. The kill was not run before the changes, and the return of one node not at all.
+
+The bound on transfers has no test of its own. The simulator passed 60 seeds with a rush of 1.5 s, by `Config.FeignedReplicas`, but no band of seeds sets that.
 
 ## The consistency check
 
