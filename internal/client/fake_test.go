@@ -333,7 +333,10 @@ func (f *fake) read(r *fakeRange, read *seampb.Read) *seampb.Response {
 	}
 	if read.Shape == seampb.Read_GET {
 		resp.Changed = read.IfUnchanged && f.itemAt(string(read.Key), f.clock) != f.itemAt(string(read.Key), resp.Timestamp)
-		if resp.Item = f.itemAt(string(read.Key), resp.Timestamp); read.Witnessed {
+		if resp.Item = f.itemAt(string(read.Key), resp.Timestamp).CloneVT(); resp.Item != nil {
+			resp.Item.Key = nil // as a node answers
+		}
+		if read.Witnessed {
 			resp.Claim = r.claim()
 		}
 		return resp

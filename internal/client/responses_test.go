@@ -25,7 +25,11 @@ func TestValuesOutliveLaterAnswers(t *testing.T) {
 		var all sync.WaitGroup
 		for i := range results {
 			all.Add(1)
-			batch.Go(ctx, OpGet(fmt.Append(nil, i%(len(values)+1))), func(r Result, err error) {
+			var options []ReadOption
+			if i%2 == 0 { // its answer has no claim, and so is plain
+				options = append(options, Recent())
+			}
+			batch.Go(ctx, OpGet(fmt.Append(nil, i%(len(values)+1)), options...), func(r Result, err error) {
 				if results[i] = r; err != nil {
 					t.Error(err)
 				}
