@@ -154,3 +154,22 @@ func TestBatchKeepsWithinItsTicket(t *testing.T) {
 		t.Errorf("%d were in the first batch, and the last got %v", decided, calls[len(calls)-1].Response)
 	}
 }
+
+// R71. Y was idle while the sequencer changed, and the others never leave the key free. So no Lock that names the old one can be granted.
+func TestIdleCoordinatorLearnsOfANewSequencer(t *testing.T) {
+	t.Parallel()
+	_, all := startSharing(t, "X", "Y", "Z", "W")
+	for _, co := range all {
+		co.Sequencer = all[3]
+	}
+	all[1].Transact(adding("fee"), time.Minute, nil).Wait()
+	for _, co := range all {
+		co.Sequencer = all[0]
+	}
+	crowd([]*Coordinator{all[0], all[2], all[3]})
+	for i := range 5 {
+		if r := all[1].Transact(adding("fee"), time.Minute, nil).Wait(); r.Error != nil {
+			t.Errorf("add %d got %v", i, r.Error)
+		}
+	}
+}

@@ -86,9 +86,11 @@ func (t *Transaction) askToAdd() {
 	}
 }
 
+func (l *slot) asksToAdd() bool { return l.asked&sole == 0 && l.asked&(steps.Queues|steps.Yields) != 0 }
+
 // request returns the slot's Lock.
 func (l *slot) request(sequencer uint64) steps.Lock {
-	if sequencer == 0 || l.asked&sole != 0 || l.asked&(steps.Queues|steps.Yields) == 0 {
+	if sequencer == 0 || !l.asksToAdd() {
 		return steps.Lock{Extent: l.Extent, Flags: l.asked &^ sole}
 	}
 	ask := l.ask

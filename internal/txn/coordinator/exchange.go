@@ -286,6 +286,9 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory, askedIn uint64) {
 	if g.Status == steps.Busy && l.refusal != steps.Busy {
 		s.noteBusy(l)
 	}
+	if g.Status == steps.Busy && l.asksToAdd() {
+		s.checkSequencer()
+	}
 	if l.refusal = g.Status; g.Status == steps.Moved && l.part != nil {
 		return
 	} else if g.Status > steps.Unread {

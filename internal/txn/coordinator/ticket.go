@@ -50,6 +50,8 @@ type sequencing struct {
 	needsSequencer bool
 	seekAt         time.Duration
 	unanswered     int
+	// The name is not checked again before checkAt.
+	checkAt time.Duration
 	// unshared is about how many of a batch have lately had an add lock, and a timestamp of their own.
 	unshared int
 }
@@ -77,6 +79,21 @@ func (s *session) askForTicket() bool {
 	s.ticketing = k
 	s.cluster.Ticket(asked, s.unanswered > 0, func(t *seampb.Ticket) { k.ticket, k.answered = t, true })
 	return true
+}
+
+// checkSequencer follows the refusal of an add lock. The holders may have another sequencer by now, and a coordinator
+// that gets no lock asks for no ticket. Nothing waits for the answer.
+func (s *session) checkSequencer() {
+	if s.sequencer == 0 || s.now < s.checkAt {
+		return
+	}
+	was := s.sequencer
+	s.checkAt = s.now + s.turn()
+	s.cluster.Ticket(new(seampb.Ticket), false, func(t *seampb.Ticket) {
+		if t != nil && s.sequencer == was {
+			s.sequencer = t.Sequencer
+		}
+	})
 }
 
 // timestampsNeeded returns nil unless a transaction with an add lock could run. It counts the longest chain of those that follow each other on a key.
