@@ -13,6 +13,7 @@ shift 3
 
 metric() { curl -s "127.0.0.1:$((port + 2 * $1 + 1))/metrics" | awk -v name="$2" '$1 == name { printf "%.1f\n", $2 }'; }
 written() { for i in 0 1 2; do metric $i seam_writes_total; done | awk '{ n += $1 } END { printf "%d\n", n }'; }
+standby_ticks() { for i in 3 4 5; do cat "/proc/${pids[i]}/stat"; done | awk '{ n += $14 + $15 } END { print n }'; }
 field() { sed -n "s/.*\"$1\": *\"\?\([0-9]*\).*/\1/p" | head -1; }
 
 go -C "$(dirname "$0")" build -buildvcs=false -o "$data/accounts" ./accounts
@@ -34,13 +35,14 @@ for ((loaded = $(written); $(written) < loaded + 5 * writes; )); do
 	kill -0 "${pids[7]}"
 	sleep 0.2
 done
-began=$(date +%s%N) before=$(written)
+began=$(date +%s%N) before=$(written) ticks=$(standby_ticks)
 for ((end = SECONDS + seconds; SECONDS < end; )); do
 	echo "$(metric 3 seam_standby_lag_seconds) $(metric 0 seam_backup_follow_lag_seconds)"
 	sleep 0.25
 done >"$data/lags"
 spread() { sort -n | awk '{ v[NR] = $1 } END { printf "least %s, median %s, most %s", v[1], v[int((NR + 1) / 2)], v[NR] }'; }
 echo "writes a second: $((($(written) - before) * 1000 / (($(date +%s%N) - began) / 1000000)))"
+echo "the standby's nodes took $((($(standby_ticks) - ticks) / seconds))% of a core in all"
 echo "the standby's lag, s: $(cut -d' ' -f1 "$data/lags" | spread)"
 echo "the backup's own, s: $(cut -d' ' -f2 "$data/lags" | spread)"
 
