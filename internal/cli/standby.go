@@ -152,7 +152,7 @@ func (s *session) follow(ctx context.Context, c *client.Client, from string, o r
 			steps.say(fmt.Sprintf("following: as of %s, %v ago", clockTime(f.Record.Through), time.Duration(max(f.Now()-f.Record.Through, 0)).Round(100*time.Millisecond)))
 		case !worked && f.refused > roundTries: // the command itself may be wrong
 			return err
-		case worked && err.Error() != said:
+		case (worked || f.refused == 0) && err.Error() != said:
 			steps.bar.clear()
 			fmt.Fprintf(s.err, "warning: a round has failed, and will be tried again: %v\n", err)
 			if f.Note(ctx, err) == nil {
@@ -200,7 +200,12 @@ func (s *session) openStandby(ctx context.Context, c *client.Client, o restoreOp
 		return false, err
 	}
 	if !o.asItIs {
-		if err := f.catchUp(ctx); err != nil {
+		reached := f.Record.Through
+		slow := time.AfterFunc(2*openPatience, func() {
+			fmt.Fprintf(s.err, "still applying what %s has after %s; if that place is lost, interrupt this and pass --as-it-is\n", f.From, clockTime(reached))
+		})
+		err := f.catchUp(ctx)
+		if slow.Stop(); err != nil {
 			return true, fmt.Errorf("the standby is still closed, since its place may have more than it has applied: %w; to give up the writes after %s, pass --as-it-is",
 				err, clockTime(f.Record.Through))
 		}

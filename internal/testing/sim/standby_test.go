@@ -23,10 +23,12 @@ type madeUpBackup struct {
 	bucket backup.Bucket
 	at     int64
 	items  map[string]*seampb.Item
+	// doubt is what is left of a salvage's.
+	doubt int64
 }
 
 func makeUpBackup(t *testing.T, keys ...string) *madeUpBackup {
-	b := &madeUpBackup{t, backup.InMemory(), epoch - int64(time.Hour), map[string]*seampb.Item{}}
+	b := &madeUpBackup{t, backup.InMemory(), epoch - int64(time.Hour), map[string]*seampb.Item{}, 0}
 	b.change(keys, nil)
 	b.full()
 	return b
@@ -51,7 +53,7 @@ func (b *madeUpBackup) change(puts, deletes []string) map[string]*seampb.Item {
 
 func (b *madeUpBackup) write(name backup.Name, items map[string]*seampb.Item) {
 	spans, err := backup.WriteFile(b.t.Context(), b.bucket, name.DataPrefix()+"0", func(w *backup.Writer) error {
-		w.Begin(&backup.Span{Since: name.Since, Timestamp: name.Timestamp})
+		w.Begin(&backup.Span{Since: name.Since, Timestamp: name.Timestamp, Doubt: b.doubt})
 		for _, key := range slices.Sorted(maps.Keys(items)) {
 			w.Put(items[key])
 		}
@@ -109,7 +111,11 @@ type scriptedStandby struct {
 }
 
 func newScriptedStandby(t *testing.T, keys ...string) *scriptedStandby {
-	s := &scriptedStandby{madeUpBackup: makeUpBackup(t, keys...), c: emptyCluster(t, func(config *Config) { config.Pins = true })}
+	return standByFor(t, makeUpBackup(t, keys...))
+}
+
+func standByFor(t *testing.T, b *madeUpBackup) *scriptedStandby {
+	s := &scriptedStandby{madeUpBackup: b, c: emptyCluster(t, func(config *Config) { config.Pins = true })}
 	s.Standby = s.c.standby(s.bucket, func(ctx context.Context, r *seampb.Request) (*seampb.Response, error) {
 		if r.Write != nil {
 			if s.sent = append(s.sent, r.CloneVT()); s.lose {
@@ -248,4 +254,21 @@ func TestAClusterThatHasCollectedHistoryIsNoStandbyOfAnEarlierTime(t *testing.T)
 		t.Fatal(err)
 	}
 	c.require(mutate("a", &seampb.Mutation{Kind: seampb.Mutation_PUT}))
+}
+
+func TestAStandbyIsInDoubtForAsLongAsTheClusterThatItFollows(t *testing.T) {
+	b := makeUpBackup(t, "a")
+	b.doubt = b.at
+	b.add([]string{"a"}, nil)
+	s := standByFor(t, b)
+	for _, doubt := range []int64{b.doubt, 0} {
+		s.doubt = doubt
+		s.add([]string{"a"}, nil)
+		s.round(false)
+		ranges, err := s.Send.Look(t.Context(), keys.Span{})
+		if s.must(err); ranges[0].InDoubt != (doubt != 0) {
+			t.Errorf("with the doubt %d, it has %v", doubt, ranges[0])
+		}
+	}
+	s.openAt(s.at)
 }
