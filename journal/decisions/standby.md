@@ -27,6 +27,7 @@ Each has a mutant under R78.
 - **The GC threshold.** A restore sets it to the present when loading begins. A standby's starts at the backup's time, and follows the record. A cluster that has already collected past that time is refused.
 - **Late loads.** A load may arrive again after its key's deletion has been collected, so versions from beneath the threshold are ignored.
 - **The floor.** After a gap, the standby is compared with a full backup, and each load deletes the keys that it lacks. That leaves no deletion for a key that was never there, so a late load of the abandoned round could add one. Each range first logs that it takes no earlier round.
+- **Merges.** A restore lets no range merge, and at first a standby did not either. Beside an archived journal it would have gained thousands of empty ranges a day. Now the left range's leader compares the two once the right one is frozen, when neither can change its phase.
 - **Vacant ranges.** A collection notes when all of a range will be garbage, and the range is then cleared unread. Going back can undo the deletions that made it so.
 
 Request IDs are forgotten by the other cluster's thresholds, and not by the standby's clock. Those too are in the record, so that no range needs an entry for them in each round.

@@ -69,6 +69,8 @@ type Range interface {
 	FrozenRight(*wire.Attempt) *wire.Commit
 	// ThresholdOf returns the GC threshold of this store's replica of another range, or 0.
 	ThresholdOf(rangeID uint64) int64
+	// RestorationOf is the same for how far a restore has got with that.
+	RestorationOf(rangeID uint64) *seampb.Restoration
 	// HasCommitted reports whether this store's replica of another range has
 	// applied an entry of its own.
 	HasCommitted(rangeID uint64) bool

@@ -57,7 +57,7 @@ func (ctl *Controller) driveMerge() {
 	})
 	frozen := func(m *seampb.Member) bool { return m.Store == ctl.env.Store || slices.Contains(d.frozen, m.Store) }
 	switch {
-	case commit != nil && ctl.mergeLosesHistory(commit.Right):
+	case commit != nil && ctl.mergeLosesHistory(commit.Right), commit != nil && ctl.restoredApart(commit.Right):
 		d.sentAt = 0
 		ctl.propose(&wire.Change{Abort: attempt})
 	case commit != nil && ctl.desc().HasMajority(frozen):

@@ -68,6 +68,8 @@ func (f *fake) FrozenRight(*wire.Attempt) *wire.Commit {
 func (f *fake) Data() *eval.State        { return &f.data }
 func (f *fake) ThresholdOf(uint64) int64 { return f.rightThreshold }
 
+func (f *fake) RestorationOf(uint64) *seampb.Restoration { return nil }
+
 func TestMergeIsDecidedOnceAndOnlyByAMajority(t *testing.T) {
 	for name, c := range map[string]struct {
 		frozenHere bool

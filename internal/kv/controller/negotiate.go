@@ -77,7 +77,7 @@ func (ctl *Controller) seekMerge() {
 		ctl.inviteLeft()
 	}
 	wanted := eager || byHand || now < t.invitedUntil && !ctl.replica.SizeStale() && ctl.unwilling() == ""
-	if !wanted || len(ctl.desc().End) == 0 || ctl.state().Restoring() {
+	if !wanted || len(ctl.desc().End) == 0 || ctl.closedToMerges() {
 		return
 	}
 	if now < t.askAt {
@@ -184,7 +184,7 @@ func (ctl *Controller) answerMergeQuestion(from uint64, question *wire.MergeTerm
 	case partner != 0 && partner != left.Id, !ctl.state().Steady(), ctl.changing(), !bytes.Equal(left.End, ctl.desc().Start),
 		ctl.seeksVoucher() && rangestate.Mergeable(left, ctl.desc()):
 		answer.Refusal, answer.Passing = "is in the middle of another change", true
-	case ctl.state().Restoring():
+	case ctl.closedToMerges():
 		answer.Refusal = whyRestoring
 	case ctl.keptApart(left, ctl.desc()) != "":
 		answer.Refusal = ctl.keptApart(left, ctl.desc())
@@ -265,7 +265,7 @@ func (ctl *Controller) MergeStatus() string {
 		return fmt.Sprintf("absorbing range %d", ctl.state().Merge.Attempt.Right)
 	case len(ctl.desc().End) == 0:
 		return "the last range"
-	case ctl.state().Restoring():
+	case ctl.closedToMerges():
 		return whyRestoring
 	case ctl.env.Policies().CutAt(ctl.desc().End):
 		return "ends at the bound of a policy"

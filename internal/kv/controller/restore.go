@@ -110,3 +110,18 @@ func (ctl *Controller) followedThresholds() *wire.Thresholds {
 	}
 	return &wire.Thresholds{Requests: s.RequestThreshold, Calls: s.CallThreshold}
 }
+
+// closedToMerges lets a standby's ranges merge until it is being opened, or those of an archived journal would pile up.
+func (ctl *Controller) closedToMerges() bool {
+	return ctl.state().Restoring() && !ctl.standby().Follows()
+}
+
+// restoredApart reports whether a restore has got further with the range than with its frozen neighbor, or less far. Neither can move on meanwhile.
+func (ctl *Controller) restoredApart(right *seampb.Descriptor) bool {
+	own := ctl.state().Restoration
+	if own == nil { // no range is loaded before all are closed
+		return false
+	}
+	theirs := ctl.replica.RestorationOf(right.GetId())
+	return own.Standby != theirs.GetStandby() || own.Floor != theirs.GetFloor()
+}

@@ -35,7 +35,7 @@ func Mergeable(left, right *seampb.Descriptor) bool {
 }
 
 func (s State) begin(c *wire.Change, at Position) State {
-	if !s.expectedBy(c) || !s.Steady() || !Mergeable(s.Range, c.Begin) || s.Restoring() {
+	if !s.expectedBy(c) || !s.Steady() || !Mergeable(s.Range, c.Begin) || !s.mayMergeInPhase() {
 		return s
 	}
 	next := s.edit()
@@ -51,7 +51,9 @@ func (s State) namedBy(a *wire.Attempt) bool {
 }
 
 // MayFreeze reports whether a Freeze would take effect.
-func (s State) MayFreeze(a *wire.Attempt) bool { return s.namedBy(a) && s.Steady() && !s.Restoring() }
+func (s State) MayFreeze(a *wire.Attempt) bool {
+	return s.namedBy(a) && s.Steady() && s.mayMergeInPhase()
+}
 
 // FrozenFor reports whether the range is frozen for that very attempt.
 func (s State) FrozenFor(a *wire.Attempt) bool {

@@ -6,8 +6,8 @@ import (
 )
 
 // A restore takes every range through the phases of seampb.Restoration, by an entry for each (R39).
-// Package ops/restore drives that. A split copies the phase, and no range merges until it is
-// open, so a key's phase changes only by those entries.
+// Package ops/restore drives that. A split copies the phase, and ranges merge only if both are
+// open or both follow, so a key's phase changes only by those entries.
 
 // Phase returns how far a restore has got with the range.
 func (s State) Phase() seampb.Restoration_Phase { return s.GetRestoration().GetPhase() }
@@ -27,6 +27,8 @@ func (s State) RaisesFloor(phase seampb.Restoration_Phase, backup uint64, floor 
 
 // Restoring reports whether the range is closed to applications.
 func (s State) Restoring() bool { return s.Phase().Closed() }
+
+func (s State) mayMergeInPhase() bool { return !s.Restoring() || s.Following() }
 
 // MayEnter reports whether a phase of a backup's restore is the range's next.
 func (s State) MayEnter(phase seampb.Restoration_Phase, backup uint64) bool {

@@ -54,6 +54,13 @@ func (c forController) ThresholdOf(rangeID uint64) int64 {
 	return 0
 }
 
+func (c forController) RestorationOf(rangeID uint64) *seampb.Restoration {
+	if other := c.r.host.Local(rangeID); other != nil {
+		return other.View().RangeState.GetRestoration()
+	}
+	return nil
+}
+
 func (c forController) HasCommitted(rangeID uint64) bool {
 	other := c.r.host.Local(rangeID)
 	return other != nil && other.View().Applied() > rangestate.Origin.Index

@@ -272,3 +272,39 @@ func TestAStandbyIsInDoubtForAsLongAsTheClusterThatItFollows(t *testing.T) {
 	}
 	s.openAt(s.at)
 }
+
+func TestAStandbysRangesMerge(t *testing.T) {
+	s := newScriptedStandby(t, "a", "z")
+	s.split()
+	s.c.RunFor(time.Minute)
+	if ranges, err := s.Send.Look(t.Context(), keys.Span{}); err != nil || len(ranges) != 1 {
+		t.Errorf("it has %d ranges, %v", len(ranges), err)
+	}
+	s.openAt(s.at)
+}
+
+func (s *scriptedStandby) split() {
+	_, err := s.c.asAdmin()(s.t.Context(), &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte("m"), Restore: &seampb.RestoreStep{}}})
+	s.must(err)
+}
+
+// The stores have yet to hear of the opening, which has reached one of the two ranges.
+func TestAMergeThatAnOpeningOvertakesIsCalledOff(t *testing.T) {
+	for _, first := range []keys.Span{{End: []byte("m")}, {Start: []byte("m")}} {
+		t.Run(first.String(), func(t *testing.T) {
+			s := newScriptedStandby(t, "a", "z")
+			whole := s.at
+			s.add([]string{"a", "z"}, nil)
+			s.stall = true
+			s.round(false)
+			s.split()
+			for _, phase := range []seampb.Restoration_Phase{seampb.Restoration_REVIEW, seampb.Restoration_OPEN} {
+				step := &seampb.RestoreStep{Phase: phase, Backup: s.Record.Backup, Through: whole * int64(seampb.Restoration_OPEN-phase)}
+				_, err := s.c.asAdmin()(t.Context(), &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: first.Start, Boundary: first.End, Restore: step}})
+				s.must(err)
+			}
+			s.c.RunFor(time.Minute)
+			s.openAt(whole)
+		})
+	}
+}
