@@ -73,7 +73,7 @@ func (c *Cluster) restoreInStorm(bucket backup.Bucket, m *backup.Manifest, want 
 	calmAt, loading, send := c.now+stormLasts, false, c.asAdmin()
 	c.Pace = randomConfig(c.config.Seed).Pace
 	c.disturb(func() bool { return c.now < calmAt })
-	c.knock(func() bool { return calmAt > 0 }, &loading)
+	c.knock(func() bool { return calmAt > 0 }, &loading, "")
 	err := errInterrupted
 	for errors.Is(err, errInterrupted) && c.err == nil && c.now < calmAt+giveUpAfter {
 		err = restoreFrom(bucket, m, func(ctx context.Context, request *seampb.Request) (*seampb.Response, error) {
@@ -129,16 +129,16 @@ func (c *Cluster) disturb(goOn func() bool) {
 }
 
 // knock sends an application's requests to any node, and requires a refusal, for as long as loading is set.
-func (c *Cluster) knock(goOn func() bool, loading *bool) {
+func (c *Cluster) knock(goOn func() bool, loading *bool, putSuffix string) {
 	if !goOn() {
 		return
 	}
-	c.After(c.between(time.Millisecond, 100*time.Millisecond), func() { c.knock(goOn, loading) })
+	c.After(c.between(time.Millisecond, 100*time.Millisecond), func() { c.knock(goOn, loading, putSuffix) })
 	if !*loading {
 		return
 	}
 	key := []byte(pick(c, c.config.Keys...))
-	request := pick(c, &seampb.Request{Read: &seampb.Read{Key: key}}, &seampb.Request{Write: &seampb.Write{Key: key, Mutation: &seampb.Mutation{Kind: seampb.Mutation_PUT}}},
+	request := pick(c, &seampb.Request{Read: &seampb.Read{Key: key}}, &seampb.Request{Write: &seampb.Write{Key: append(slices.Clip(key), putSuffix...), Mutation: &seampb.Mutation{Kind: seampb.Mutation_PUT}}},
 		&seampb.Request{Read: &seampb.Read{Key: key, Mode: seampb.Read_RECENT, Shape: seampb.Read_SCAN}})
 	c.unjudged(request, time.Second, func(response *seampb.Response) {
 		// A follower that is behind may still show the empty cluster.
@@ -165,7 +165,13 @@ func (c *Cluster) items() map[string]*seampb.Item {
 
 func (c *Cluster) requireItems(want map[string]*seampb.Item) {
 	if got := c.items(); !maps.EqualFunc(got, want, (*seampb.Item).EqualVT) {
-		c.Failf("the restored cluster holds %d keys, not the %d of the files, or other versions", len(got), len(want))
+		for _, key := range slices.Sorted(maps.Keys(want)) {
+			if !got[key].EqualVT(want[key]) {
+				c.Failf("the restored cluster holds %v, and the files %v", got[key], want[key])
+			}
+			delete(got, key)
+		}
+		c.Failf("the restored cluster holds keys that the files lack: %v", got)
 	}
 }
 

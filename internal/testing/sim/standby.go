@@ -207,7 +207,8 @@ func (c *Cluster) standByInStorm(place *growingPlace) {
 	c.RunFor(time.Duration(min(max(place.names[len(place.names)-1].Timestamp-c.Clock(), 0), int64(2*time.Minute)))) // so that history is old enough to collect
 	c.Pace = randomConfig(c.config.Seed).Pace
 	c.disturb(func() bool { return !s.calm })
-	c.knock(func() bool { return !s.calm }, &s.closed)
+	const knocked = "/knocked" // a put that is still on its way may rightly apply once the cluster is open
+	c.knock(func() bool { return !s.calm }, &s.closed, knocked)
 	persist := func(command func(*restore.Standby) error) *restore.Standby {
 		for began := c.now; c.err == nil; s.calm = s.calm || c.now > began+time.Minute {
 			standby := c.standby(place, s.send)
@@ -262,6 +263,9 @@ func (c *Cluster) standByInStorm(place *growingPlace) {
 	c.Settle()
 	if c.counts.note(openedStandbys); opened.Record.Aim > opened.Record.Through {
 		c.counts.note(rewoundStandbys)
+	}
+	for _, key := range c.config.Keys {
+		c.unjudged(mutate(key+knocked, &seampb.Mutation{Kind: seampb.Mutation_DELETE}), progressLimit, nil).Wait()
 	}
 	c.requireImage(place.Bucket, opened.Record.Through)
 	c.Settle()
