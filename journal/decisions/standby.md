@@ -40,3 +40,18 @@ The command has no state, so any number may run, and an alert fires if none does
 ## The old cluster
 
 Nothing fences it. A mark in the place could stop its backup, but not its writes. To stop those, it would have to hold a lease from the place, and would then fail whenever the place did.
+
+## Measured
+
+The targets were 10 s behind at 150,000 writes a second, and a minute to open. [The manual](../../docs/failures.md#most-of-a-cluster-is-lost) has the method. The last column is how long the 32 cores waited for their host.
+
+| run | writes a second | lag: median, most | the backup's own | opened in | lost | the standby's cores | waited |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 149,707 | 3.4, 5.3 s | 2.7, 4.5 s | 0.6 s | 2.9 s | 3.1 | 38 s |
+| 2 | 149,721 | 3.4, 4.8 s | 2.8, 4.1 s | 0.5 s | 2.6 s | 2.7 | 14 s |
+| 3 | 149,666 | 3.0, 5.1 s | 2.5, 4.6 s | 0.5 s | 2.0 s | 2.5 | 11 s |
+
+In each, the opened cluster's 3.8 million keys had the checksum of the place's. The standby adds about 0.6 s to the backup's lag, so the backup's two seconds between rounds are now the limit.
+The runs last 25 s, with two million accounts. S3, a long run, thousands of ranges and going back from a whole round of a large cluster were not timed.
+
+The simulator's storms found no fault in the standby, and three in [the storm itself](../reviews/changed-fault-tests.md#the-standby-and-half-of-the-keepers). The protocol has no model of its own.

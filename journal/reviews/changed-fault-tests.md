@@ -2092,6 +2092,7 @@ Nobody else has checked these yet.
 | --- | --- | --- |
 | The simulator's `knock` | It judges an answer only while its flag is set. | A standby's storm clears the flag when the first range is asked to open. No earlier caller ever clears it, so those are as strict as before. |
 | `TestStandbysInStorms`, on the day that it was written | Its knocking puts go to keys of their own, which it deletes before it compares. | Ten or more of 60 seeds failed. In the four that were traced, the test's own put was still on its way, and rightly applied after the opening. One that is answered before then still fails the run. |
+| The same | With one node, its storm ends a minute into the rounds. Any run fails if they take ten. | Seeds 28 and 29 never ended, and took 65 GB: the only node lost power again before it could serve. |
 | The seeds of the backups' band | They end with a standby. | All that comes before is unchanged. |
 | The seeds of the farewells' band | A stop may draw a fourth token, or sync once, so they tell other stories. | They run the real choice of keepers. |
 | The farewells' model, `TestLimitsAreReal` | "That costs a mere restart its counter" now has one keeper in place of two. | With two it is no longer a limit, and `TestCleanStopKeepsItsIncarnation` requires that it holds. |

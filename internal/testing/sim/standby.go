@@ -222,8 +222,11 @@ func (c *Cluster) standByInStorm(place *growingPlace) {
 	}
 	persist(func(standby *restore.Standby) error { return beginStandby(standby, place) })
 	s.depth, s.closed = 0, true
-	for last := place.names[c.rnd.IntN(len(place.names))].Timestamp; c.err == nil && place.until < last; {
-		s.round()
+	for last, began := place.names[c.rnd.IntN(len(place.names))].Timestamp, c.now; c.err == nil && place.until < last; {
+		s.calm = s.calm || len(c.Nodes) == 1 && c.now > began+time.Minute // an only node that keeps losing power never serves
+		if s.round(); c.now > began+giveUpAfter {
+			c.Failf("the rounds get nowhere\n%s", c.Status())
+		}
 	}
 	if c.chance(0.3) { // whatever has been interrupted can be finished
 		s.depth = 1
