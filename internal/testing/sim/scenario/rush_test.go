@@ -31,7 +31,8 @@ func TestIdleRangesFailOverInTurnUnlessTheyAreWanted(t *testing.T) {
 	if led := ledBy(s.Nodes[1:]...); led == 3 {
 		t.Fatal("no range has waited for its turn")
 	}
-	do(t, s, "begin W on B put a 2", "begin X on C get h", "run 500ms", "answered W", "answered X")
+	// Neither is sent back to the dead leader at once.
+	do(t, s, "begin W on B put a 2", "begin X on C get h", "run 2ms", "pending W", "pending X", "run 498ms", "answered W", "answered X")
 	if led := ledBy(s.Nodes[1:]...); led < 2 {
 		t.Fatalf("two ranges were wanted, and %d have leaders", led)
 	}
