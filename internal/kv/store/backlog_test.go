@@ -46,7 +46,17 @@ func TestSlowFollowersHoldFewUnappliedEntries(t *testing.T) {
 
 func TestReturningStoreAppliesItsBacklogOverManyRounds(t *testing.T) {
 	t.Parallel()
-	const ranges, entries = 48, 40
+	testBacklogTakesTurns(t, 48, 5*time.Second, false)
+}
+
+// The absence is too short to be noticed, so all the entries wait in the inbox.
+func TestFollowerReadsDoNotPutAWholeBacklogInOneRound(t *testing.T) {
+	t.Parallel()
+	testBacklogTakesTurns(t, 120, 0, true)
+}
+
+func testBacklogTakesTurns(t *testing.T, ranges int, absence time.Duration, read bool) {
+	const entries = 40
 	c := newStepped(t)
 	key := func(i int) string { return "k" + strconv.Itoa(i) }
 	for i := range ranges {
@@ -57,7 +67,7 @@ func TestReturningStoreAppliesItsBacklogOverManyRounds(t *testing.T) {
 	c.run(time.Second)
 	away := c.stores[2]
 	away.paused = true
-	c.run(5 * time.Second)
+	c.run(absence)
 	for range entries {
 		for i := range ranges {
 			for _, s := range c.stores[:2] {
@@ -75,12 +85,20 @@ func TestReturningStoreAppliesItsBacklogOverManyRounds(t *testing.T) {
 	want, most := applied(c.stores[0]), uint64(0)
 	for end := c.now + time.Minute; applied(away) < want && c.now < end; { // its leaders have many rounds for each of its own
 		before := applied(away)
+		for i := 0; read && i < ranges; i++ {
+			request := &seampb.Request{Read: &seampb.Read{Key: []byte(key(i)), Mode: seampb.Read_AT, Timestamp: c.stores[0].Now()}}
+			away.Submit([]*seampb.Request{request}, responder(func(*seampb.Response) {}))
+		}
 		away.paused = false
 		c.run(time.Millisecond)
 		away.paused, most = true, max(most, applied(away)-before)
 		c.run(30 * time.Millisecond)
 	}
-	if limit := uint64(len(away.workers) * (backlogEntries + 2*entries)); applied(away) < want || most > limit || most < backlogEntries {
+	limit := uint64(len(away.workers) * (backlogEntries + 2*entries))
+	if read { // as many again may go before the line
+		limit *= 2
+	}
+	if applied(away) < want || most > limit || most < backlogEntries {
 		t.Errorf("it applied %d entries of %d, and %d at once", applied(away), want, most)
 	}
 }

@@ -156,10 +156,15 @@ func (s *scheduler) inWave(now time.Duration) bool { return now < s.waveUntil }
 func (s *scheduler) choose(active []*replica.Replica, now time.Duration) (awaited, rest []*replica.Replica) {
 	s.late.endWindow(now)
 	awaited, rest = active[:0], s.due[:0]
+	var ahead uint64 // the entries of the backlogs that go before their line, as far as a round has room
 	for _, r := range active {
-		switch {
-		case r.Requests().Awaited():
+		switch wanted := r.Requests().Awaited(); {
+		case wanted && !r.Raft().HasBacklog():
 			awaited = append(awaited, r)
+		case wanted && ahead < backlogEntries:
+			awaited, ahead = append(awaited, r), ahead+r.Raft().Log().Backlog()
+		case wanted:
+			rest = append(rest, r)
 		case s.inWave(now) && r.Locked(), !s.late.putOff(r, now): // the time between two waves is free
 			rest = append(rest, r)
 		}
