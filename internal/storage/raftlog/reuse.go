@@ -12,7 +12,7 @@ const (
 	leastBuffer, mostBuffer = 1 << 6, 1 << 14
 	bufferSizes             = 2*(14-6) + 1
 	// maxFreeBytes is the most that a batch keeps.
-	maxFreeBytes = 1 << 20
+	maxFreeBytes = 2 << 20
 )
 
 // buffers belong to a batch's owner.
@@ -34,13 +34,28 @@ func (b *buffers) copyOf(entry []byte) []byte {
 		return append([]byte(nil), entry...)
 	}
 	number, size := sizeFor(len(entry))
-	last := len(b.free[number]) - 1
-	if last < 0 {
+	if len(b.free[number]) == 0 {
 		return append(make([]byte, 0, size), entry...)
 	}
+	return append(b.pop(number), entry...)
+}
+
+func (b *buffers) pop(number int) []byte {
+	last := len(b.free[number]) - 1
 	buffer := b.free[number][last]
-	b.free[number][last], b.free[number], b.bytes = nil, b.free[number][:last], b.bytes-size
-	return append(buffer, entry...)
+	b.free[number][last], b.free[number], b.bytes = nil, b.free[number][:last], b.bytes-cap(buffer)
+	return buffer
+}
+
+// fullest returns the number of the size whose free buffers have the most bytes.
+func (b *buffers) fullest() (fullest int) {
+	most := 0
+	for number, free := range b.free {
+		if len(free) > 0 && len(free)*cap(free[0]) > most {
+			fullest, most = number, len(free)*cap(free[0])
+		}
+	}
+	return fullest
 }
 
 // takeBack takes what copyOf returned.
@@ -50,11 +65,8 @@ func (b *buffers) takeBack(entry []byte) {
 		return
 	}
 	number, size := sizeFor(len(entry))
-	for largest := bufferSizes - 1; b.bytes+size > maxFreeBytes; largest-- { // sizes that have gone out of use must not keep the room
-		for _, buffer := range b.free[largest] {
-			b.bytes -= cap(buffer)
-		}
-		b.free[largest] = nil
+	for b.bytes+size > maxFreeBytes { // sizes that have gone out of use must not keep the room
+		b.pop(b.fullest())
 	}
 	b.free[number], b.bytes = append(b.free[number], entry[:0]), b.bytes+size
 }
