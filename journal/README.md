@@ -101,6 +101,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [straight-to-tables](decisions/straight-to-tables.md) | How do writes reach tables with the Raft log as their only log? |
 | [steady-tail](decisions/steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
 | [pauses](decisions/pauses.md) | What holds a node up apart from its disk, and can collections be made cheaper? |
+| [rarer-collections](decisions/rarer-collections.md) | Why does a collection hurt so much, and what makes it rarer or shorter? |
 | [other-traffic](decisions/other-traffic.md) | What do large values, bursts and many splits and merges do to the p99? |
 | [cost-of-an-op](decisions/cost-of-an-op.md) | What does waiting for memory cost an op, in the nodes and the client, and how far is the peak from PostgreSQL's? |
 | [many-clients](decisions/many-clients.md) | Why do 64 clients halve the peak, and does a bound on a node's writes help? |
@@ -193,6 +194,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
 | [scale](runs/scale.md) | What broke at 300 servers, and at 1,000? |
+| [where-the-time-goes-on-one-machine](runs/where-the-time-goes-on-one-machine.md) | At 550,000 ops/s on three nodes, which stages do the typical and the slowest requests wait in? |
 | [where-the-time-goes-in-a-fleet](runs/where-the-time-goes-in-a-fleet.md) | On 306 servers, what are the machines doing, and how far is that from their limit? |
 | [fleet-again](runs/fleet-again.md) | What did the fleet measure on the final code? |
 | [fleet](runs/fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |

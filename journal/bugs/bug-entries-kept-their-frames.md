@@ -8,3 +8,5 @@ An append is now copied if it is less than half of its frame, and the frame's si
 Copying every append would be simpler, but is an allocation for each write on each follower. Neither was timed.
 
 `TestEntriesThatWaitKeepLittleOfTheirFrames` failed without the fix.
+
+Every entry [is now copied](../decisions/rarer-collections.md), into memory that is used again.

@@ -1,5 +1,7 @@
 # What holds a node up
 
+Entries and frames [are now reused](rarer-collections.md), and two of the things to try next have been tried there.
+
 ## The problem
 
 Even with its data on tmpfs, the main job had a write p99 of 15 ms. Two fifths of the slow writes were beside a collection, which seemed to last 300 ms.

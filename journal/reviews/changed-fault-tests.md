@@ -2097,3 +2097,12 @@ Nobody else has checked these yet.
 | The seeds of the farewells' band | A stop may draw a fourth token, or sync once, so they tell other stories. | They run the real choice of keepers. |
 | The farewells' model, `TestLimitsAreReal` | "That costs a mere restart its counter" now has one keeper in place of two. | With two it is no longer a limit, and `TestCleanStopKeepsItsIncarnation` requires that it holds. |
 | The mutants `doubted-leader-answers-no-write` and `empty-copy-may-be-a-voter` | Each names a new test. | They survived the old ones, which stay. |
+
+## With entries that are used again
+
+No second reader has seen these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `TestEntriesThatWaitKeepLittleOfTheirFrames` | It collects twice before it counts. Its mutant now takes out the log's copy. | A released frame outlasts one collection in its pool. Its bound is the same. |
+| `TestCollectsBeforeTheRuntimeWouldAndThenRestoresItsGoal` | It waits for a cycle that begins below the runtime's goal, and not for a forced one. | The runtime no longer counts those cycles as forced. |
