@@ -102,6 +102,9 @@ A write with an ID costs each replica a lookup, two hashes and a second item in 
 
 That is 2.6 to 2.7 times, and the aim was 2.5. Most of it comes from [add locks](add-locks.md), which are now on by default. PostgreSQL has one connection there, and so uses a small part of its cores.
 
+**Ordering the buffer** was changed after those runs. It finds the leaves of 16 items side by side, and sorts by heads of keys. In `BenchmarkOrder`, on crowded cores, an item took 425, 529 and 486 ns, against 596, 632 and 703.
+That should be about 0.1 µs an op, and twice as much with request IDs.
+
 ## What lost, and what was not built
 
 - **Streams that step back,** for many clients. [That entry](many-clients.md#stepping-back-lost-too) has it.
@@ -119,5 +122,4 @@ The profile is flat, so 24 µs needs a dozen more steps of this size, or fewer a
 | four workers in place of six, [measured earlier](fewer-writes.md#the-first-trial) | 1 to 2 |
 | a gap of 600 µs between a stream's writes, in place of 400, which slows the mean write | 0.5 |
 | blocks that do not straddle pages: one of 4 KiB now reads and sums two | 0.3 |
-| heads of keys in the buffer's order | 0.2 |
 | a blind put that does not read the old value from its file | 0.15 |

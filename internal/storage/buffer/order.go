@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
@@ -27,7 +28,7 @@ type order struct {
 	leaves []*leaf
 	// through is the offset of the first item that it lacks.
 	through uint32
-	scratch []uint32
+	scratch []headed
 }
 
 type leaf struct {
@@ -63,21 +64,47 @@ func (b *Buffer) Sort() {
 func (b *Buffer) lockOrder(end uint32) {
 	o := &b.order
 	o.mu.Lock()
-	for n := 1; o.through < end; n++ {
-		it := b.Item(o.through)
-		if op := it.Op(); op != Link && !op.Clears() {
-			b.place(it.Key(), o.through)
+	for o.through < end {
+		group := make([]uint32, 0, itemsAtOnce)
+		for ; o.through < end && len(group) < itemsAtOnce; o.through += b.Item(o.through).Size() {
+			if op := b.Item(o.through).Op(); op != Link && !op.Clears() {
+				group = append(group, o.through)
+			}
 		}
-		if o.through += it.Size(); n%itemsAtOnce == 0 {
-			o.mu.Unlock()
-			o.mu.Lock()
+		for len(group) > 0 {
+			group = b.placeSome(group)
 		}
+		o.mu.Unlock()
+		o.mu.Lock()
 	}
 }
 
-func (b *Buffer) place(key []byte, offset uint32) {
+// placeSome places the first few items, and returns the rest. It is leafOf for them side by side, so that their waits for memory overlap.
+func (b *Buffer) placeSome(offsets []uint32) (rest []uint32) {
+	leaves, group := b.order.leaves, offsets[:min(len(offsets), prefetch.Group)]
+	var found [prefetch.Group]int
+	for n := len(leaves); n > 1; n -= n / 2 {
+		for i := range group {
+			prefetch.Value(leaves[found[i]+n/2])
+		}
+		for i, offset := range group {
+			l := leaves[found[i]+n/2]
+			found[i] += n / 2 & ((compareItems(l.key, l.offset, b.Item(offset).Key(), offset) - 1) >> 1) // with no branch to mispredict
+		}
+	}
+	for i := range group {
+		prefetch.Next(leaves[found[i]].offsets)
+	}
+	for i, offset := range group {
+		if b.place(found[i], offset); len(b.order.leaves) > len(leaves) { // the others may have moved
+			return offsets[i+1:]
+		}
+	}
+	return offsets[len(group):]
+}
+
+func (b *Buffer) place(i int, offset uint32) {
 	o := &b.order
-	i := o.leafOf(key, offset)
 	l := o.leaves[i]
 	if l.offsets = append(l.offsets, offset); len(l.offsets) < leafItems {
 		return
@@ -95,16 +122,50 @@ func (b *Buffer) sortLeaf(l *leaf) {
 		return
 	}
 	compare := func(x, y uint32) int { return compareItems(b.Item(x).Key(), x, b.Item(y).Key(), y) }
-	added := append(b.order.scratch[:0], l.offsets[l.sorted:]...)
-	b.prefetch(l.offsets[len(l.offsets)-min(len(l.offsets), 8*len(added)):], 64)
-	slices.SortFunc(added, compare)
+	b.prefetch(l.offsets[len(l.offsets)-min(len(l.offsets), 8*(len(l.offsets)-l.sorted)):], 64)
+	added := b.withHeads(l.offsets[l.sorted:])
+	slices.SortFunc(added, func(x, y headed) int {
+		if x.head != y.head {
+			return cmp.Compare(x.head, y.head)
+		}
+		return compare(x.offset, y.offset)
+	})
 	old := l.offsets[:l.sorted]
-	for i, offset := range slices.Backward(added) {
-		at, _ := slices.BinarySearchFunc(old, offset, compare)
+	for i, item := range slices.Backward(added) {
+		from, to := len(old), len(old)
+		for step := 1 + len(old)/(i+1); from > 0; step *= 2 { // it belongs about as far from the end as the items are apart
+			if from = max(to-step, 0); compare(old[from], item.offset) < 0 {
+				from++
+				break
+			}
+			to = from
+		}
+		at, _ := slices.BinarySearchFunc(old[from:to], item.offset, compare)
+		at += from
 		copy(l.offsets[at+i+1:], old[at:])
-		l.offsets[at+i], old = offset, old[:at]
+		l.offsets[at+i], old = item.offset, old[:at]
 	}
-	l.sorted, b.order.scratch = len(l.offsets), added
+	l.sorted = len(l.offsets)
+}
+
+// headed is an item, and the head of its key after what it shares with the others that are being sorted.
+type headed struct {
+	head   uint64
+	offset uint32
+}
+
+func (b *Buffer) withHeads(offsets []uint32) []headed {
+	common := b.Item(offsets[0]).Key()
+	for _, offset := range offsets {
+		if key := b.Item(offset).Key(); !bytes.HasPrefix(key, common) {
+			common = keys.CommonPrefix(common, key)
+		}
+	}
+	b.order.scratch = b.order.scratch[:0]
+	for _, offset := range offsets {
+		b.order.scratch = append(b.order.scratch, headed{keys.Head(b.Item(offset).Key()[len(common):]), offset})
+	}
+	return b.order.scratch
 }
 
 func (b *Buffer) prefetch(offsets []uint32, size int) {
