@@ -20,6 +20,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
@@ -45,9 +46,11 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 	return b.Buffer.Write(p)
 }
 
-func startSecured(t *testing.T) *secured {
+func startSecured(t *testing.T) *secured { return startSecuredWith(t, nil) }
+
+func startSecuredWith(t *testing.T, change func(*settings.Settings)) *secured {
 	s := &secured{t: t, odd: t.TempDir()}
-	s.Cluster = testcluster.Start(t, testcluster.Config{Secure: true, Prepare: func(i int, cfg *node.Config) {
+	s.Cluster = testcluster.Start(t, testcluster.Config{Secure: true, Settings: change, Prepare: func(i int, cfg *node.Config) {
 		if s.dir, cfg.Logger = cfg.CertsDir, slog.New(slog.NewTextHandler(&s.log, nil)); i == 2 {
 			must(t, errors.Join(os.CopyFS(s.odd, os.DirFS(s.dir)), certs.Generate(s.odd, []string{cfg.Listen})))
 			cfg.CertsDir = s.odd

@@ -18,27 +18,33 @@ import (
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/serve/backupapi"
 )
 
 // An appender may do anything under "a/", but only append under "a/j/" and "k/".
 type appender struct {
 	t        *testing.T
 	root, kv *client.Client
-	admin    *grpc.ClientConn
-	etcd     pb.KVClient
-	api      apipb.SeamClient
+	// admin is root's, and conn its own.
+	admin, conn *grpc.ClientConn
+	etcd        pb.KVClient
+	api         apipb.SeamClient
 }
 
-func startAppender(t *testing.T) appender {
-	s, dir := startSecured(t), t.TempDir()
+func startAppender(t *testing.T) appender { return startAppenderWith(t, nil) }
+
+func startAppenderWith(t *testing.T, change func(*settings.Settings)) appender {
+	s, dir := startSecuredWith(t, change), t.TempDir()
 	must(t, certs.Issue(s.dir, dir, certs.Grant{Role: certs.Client, Name: "teller", Prefixes: [][]byte{[]byte("a/")}, AppendOnly: [][]byte{[]byte("a/j/"), []byte("k/")}}))
 	config, err := certs.ClientTLS(dir)
 	must(t, err)
 	conn := dial(t, s.Endpoints()[1], credentials.NewTLS(config))
 	a := appender{
 		t, connect(t, s.Endpoints(), s.TLS(certs.Admin)), connect(t, s.Endpoints(), config),
-		dial(t, s.Endpoints()[0], credentials.NewTLS(s.TLS(certs.Admin))), pb.NewKVClient(conn), apipb.NewSeamClient(conn),
+		dial(t, s.Endpoints()[0], credentials.NewTLS(s.TLS(certs.Admin))), conn, pb.NewKVClient(conn), apipb.NewSeamClient(conn),
 	}
 	must(t, a.root.Split(t.Context(), []byte("a/j/")))
 	return a
@@ -244,5 +250,27 @@ func TestRefusalsReachTheTrailAtABoundedRate(t *testing.T) {
 	})
 	if len(entries) > attempts/20 {
 		t.Errorf("%d refusals made %d entries", attempts, len(entries))
+	}
+}
+
+func TestEveryKindOfRefusalReachesTheTrail(t *testing.T) {
+	t.Parallel()
+	a, ctx := startAppender(t), t.Context()
+	must(t, errOf(a.root.CreateCursor(ctx, "auditor", []byte("k/"), []byte("k0"), 0)))
+	for want, err := range map[string]error{
+		`refused action: drop cursor "auditor"`:  a.kv.DropCursor(ctx, "auditor"),
+		`refused action: create cursor "others"`: errOf(a.kv.CreateCursor(ctx, "others", []byte("b/"), []byte("b0"), 0)),
+		"refused action: StopBackup":             errOf(seampb.NewBackupsClient(a.conn).StopBackup(ctx, &seampb.StopBackupRequest{To: "/backup"})),
+		"refused action: Describe":               errOf(restore.NewRestoreClient(a.conn).Describe(ctx, &restore.Request{Identities: []string{"AGE-SECRET-KEY-1"}})),
+		"refused action: Copy":                   errOf(backupapi.NewCopierClient(a.conn).Copy(ctx, &backupapi.CopyRequest{})),
+		"refused read: a report on the cluster":  errOf(seampb.NewAdminClient(a.conn).Status(ctx, &seampb.StatusRequest{})),
+	} {
+		if !isRefusal(err) && !errors.Is(err, client.ErrCursorDenied) {
+			t.Errorf("%s: %v", want, err)
+		}
+		eventually(t, "the trail has "+want, func() bool {
+			trail, _ := seampb.NewSystemClient(a.admin).AuditTrail(ctx, &seampb.AuditTrailRequest{})
+			return slices.ContainsFunc(trail.GetEntries(), func(e *seampb.AuditEntry) bool { return e.By == "teller" && e.Action+": "+e.Detail == want })
+		})
 	}
 }

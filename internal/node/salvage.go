@@ -152,7 +152,7 @@ type salvageStream = grpc.ClientStreamingServer[salvage.Piece, salvage.Response]
 
 // answer puts an admin's request together, and sends what fn makes of it.
 func answer(stream salvageStream, req proto.Message, fn func(context.Context) (*salvage.Response, error)) error {
-	if err := server.RequireAdmin(stream.Context()); err != nil {
+	if err := server.RequireAdmin(stream.Context(), "Salvage"); err != nil {
 		return err
 	}
 	var data []byte

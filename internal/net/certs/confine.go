@@ -40,6 +40,13 @@ func (g *Grant) Refused(what string, err error) {
 	}
 }
 
+// RefusedAction is Refused for a call that neither reads nor writes keys.
+func (g *Grant) RefusedAction(detail func() string) {
+	if g.Host != nil {
+		g.Host.NoteRefusal("action", detail)
+	}
+}
+
 // Declined is Refused for the answer to a put that was made to create, and found a value.
 func (g *Grant) Declined(key []byte) {
 	g.Refused("write", &denial{span: keys.Only(key), why: keyExists})

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -99,6 +100,9 @@ func (s *Service) Do(ctx context.Context, req *seampb.CursorRequest) (*seampb.Cu
 		return nil, status.Errorf(codes.InvalidArgument, "a cursor's name is 1 to %d bytes of printable text", maxName)
 	}
 	cursor, err := do(ctx, asked)
+	if status.Code(err) == codes.PermissionDenied {
+		grant.RefusedAction(func() string { return fmt.Sprintf("%s cursor %q", strings.ToLower(req.Kind.String()), asked.Name) })
+	}
 	if err != nil {
 		return nil, status.Errorf(status.Code(err), "cursor %q: %s", asked.Name, status.Convert(err).Message())
 	}

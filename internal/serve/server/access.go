@@ -94,7 +94,8 @@ func (s *Server) guardAdmin(ctx context.Context, req any, info *grpc.UnaryServer
 }
 
 func (s *Server) guardReport(ctx context.Context, r report, req any, handler grpc.UnaryHandler) (any, error) {
-	if !certs.GrantIn(ctx).SeesAll() {
+	if g := certs.GrantIn(ctx); !g.SeesAll() {
+		g.Refused("read", errors.New("a report on the cluster"))
 		return nil, errLimited
 	}
 	done, err := s.awaitTurn(ctx, r)
@@ -115,9 +116,7 @@ const refusalsLoggedPerSecond, refusalsLoggedAtOnce = 1, 100
 func (s *Server) logAction(ctx context.Context, action string, req proto.Message, err error) {
 	message := "admin action"
 	if g := certs.GrantIn(ctx); g.Role != certs.Admin {
-		if g.Host != nil {
-			g.Host.NoteRefusal("action", func() string { return action + " " + summary(req) })
-		}
+		g.RefusedAction(func() string { return action + " " + summary(req) })
 		if message = "refused an admin action"; !s.refusals.Allow() {
 			return
 		}

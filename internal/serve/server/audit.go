@@ -103,9 +103,11 @@ func (s *Server) witnessWriteOff(ctx context.Context, req *seampb.InspectRequest
 	if store == 0 {
 		store, flag = req.CallOff, "--cancel"
 	}
-	if store != 0 && certs.GrantIn(ctx).Role != certs.Admin {
-		return errNotAdmin
-	} else if store != 0 && s.cfg.Audit != nil {
+	if store == 0 {
+		return nil
+	} else if err := RequireAdmin(ctx, "Remove"); err != nil {
+		return err
+	} else if s.cfg.Audit != nil {
 		audit, subject := s.cfg.Audit(), fmt.Sprint("store ", store)
 		audit.Witness(ctx, ActorIn(ctx), "check removal", subject+", whether "+flag+" may go ahead", audit.Occasion(subject, req.WriteOff == 0))
 	}

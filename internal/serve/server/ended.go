@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"path"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -12,7 +13,10 @@ import (
 	"github.com/seamkv/seam/internal/net/certs"
 )
 
-var errEnded = status.Error(codes.Unavailable, seampb.ErrEnded.Error())
+var (
+	errEnded     = status.Error(codes.Unavailable, seampb.ErrEnded.Error())
+	errOnlyNodes = status.Error(codes.PermissionDenied, "only a node may ask for this")
+)
 
 // SetEnded says whether a salvage has ended the node's store.
 func (s *Server) SetEnded(ended bool) { s.ended.Store(ended) }
@@ -26,17 +30,24 @@ func (s *Server) refusal(view *membership.View) string {
 }
 
 // RequireAdmin refuses any other caller.
-func RequireAdmin(ctx context.Context) error {
-	if certs.GrantIn(ctx).Role != certs.Admin {
-		return errNotAdmin
-	}
-	return nil
+func RequireAdmin(ctx context.Context, method string) error {
+	return requireRole(ctx, certs.Admin, method, errNotAdmin)
 }
 
-// ForAdmins takes services whose unary calls only an admin may make. It does not log them.
+// requireRole gives the audit trail only the method's name, since a request may hold a private key.
+func requireRole(ctx context.Context, role certs.Role, method string, refusal error) error {
+	g := certs.GrantIn(ctx)
+	if g.Role == role {
+		return nil
+	}
+	g.RefusedAction(func() string { return path.Base(method) })
+	return refusal
+}
+
+// ForAdmins takes services whose unary calls only an admin may make. It logs only those that it refuses.
 func (s *Server) ForAdmins() grpc.ServiceRegistrar {
 	return s.rpc.Through(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		if err := RequireAdmin(ctx); err != nil {
+		if err := RequireAdmin(ctx, info.FullMethod); err != nil {
 			return nil, err
 		} else if err := awaitJudgment(ctx, req, info); err != nil {
 			return nil, err
@@ -48,9 +59,12 @@ func (s *Server) ForAdmins() grpc.ServiceRegistrar {
 // ForNodes is ForAdmins for calls that only another node may make.
 func (s *Server) ForNodes() grpc.ServiceRegistrar {
 	return s.rpc.Through(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		if s.cfg.Certs != nil && certs.GrantIn(ctx).Role != certs.Node {
-			return nil, status.Error(codes.PermissionDenied, "only a node may ask for this")
-		} else if err := awaitJudgment(ctx, req, info); err != nil {
+		if s.cfg.Certs != nil {
+			if err := requireRole(ctx, certs.Node, info.FullMethod, errOnlyNodes); err != nil {
+				return nil, err
+			}
+		}
+		if err := awaitJudgment(ctx, req, info); err != nil {
 			return nil, err
 		}
 		return handler(ctx, req)

@@ -120,6 +120,9 @@ func (in *intake) sort() {
 			err = st.grant.MayLock(keys.Only(about)) // it learns nothing of a transaction that leaves that key out
 		}
 		if (req.Write.GetStep() != nil || req.AboutSession() || req.Write.AsksAboutEffect()) && !st.mayBeNode() {
+			if err == nil { // or it has been noted
+				st.grant.Refused("write", errStep)
+			}
 			err = errStep
 		}
 		doubted := st.grant.InDoubt() && needsJudgment(req.Request)
