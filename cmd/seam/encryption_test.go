@@ -3,15 +3,20 @@ package main
 import (
 	"bytes"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"filippo.io/age"
 
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/testing/fakes3"
 )
 
 // newKey returns a recipient, and a file with its identity.
@@ -186,4 +191,49 @@ func TestEncryptedSalvageAndArchive(t *testing.T) {
 	fresh.fails(1, "no identity that was given", "restore", "--from", salvaged, "--identity", wrong)
 	fresh.restore(salvaged, "--identity", key)
 	fresh.prints(want, "scan", "", "", "--json")
+}
+
+// The first command names no recipient, and is waiting when the second names a new one.
+func TestBackupReportsOnlyATimeThatItsRecipientsCanRestore(t *testing.T) {
+	t.Parallel()
+	server := fakes3.Start(false)
+	defer server.Close()
+	_, s := startCluster(t, local.Config{Nodes: 1, Prepare: func(_ *local.Node, cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), fakes3.Env...) }})
+	s.env = append(s.env, fakes3.Env...)
+	to := server.Place("ledger")
+	alice, _ := newKey(t, false)
+	bob, bobsKey := newKey(t, false)
+	s.ok("put", "k", "1")
+	s.backup(to, "--encrypt-to", alice)
+	s.ok("put", "k2", "2")
+
+	var held atomic.Int32
+	hold := func(files string) {
+		held.Store(0)
+		server.Fail(func(r *http.Request) fakes3.Fault {
+			if r.Method != http.MethodPut || !strings.Contains(r.URL.Path, "manifest-") || !strings.Contains(r.URL.Path, files) {
+				return fakes3.None
+			}
+			held.Add(1)
+			return fakes3.SlowDown
+		})
+	}
+	var outputs [2]bytes.Buffer
+	commands := []*exec.Cmd{s.command("backup", "--json", "--to", to), s.command("backup", "--json", "--to", to, "--encrypt-to", bob)}
+	commands[0].Stdout, commands[1].Stdout = &outputs[0], &outputs[1]
+	hold("")
+	must(t, commands[0].Start())
+	eventually(t, "the changes are being written", func() bool { return held.Load() > 0 })
+	must(t, commands[1].Start())
+	eventually(t, "the job has the new recipient", func() bool { return strings.Contains(s.ok("status", "--json"), bob) })
+	hold("full")
+	eventually(t, "the full backup has been held up", func() bool { return held.Load() > 3 })
+	server.Fail(nil)
+
+	for i, cmd := range commands {
+		var reported backupResult
+		must(t, cmd.Wait())
+		must(t, json.Unmarshal(outputs[i].Bytes(), &reported))
+		s.prints(`{"written":2,"kept":0}`+"\n", "restore", "--from", to, "--identity", bobsKey, "--at", reported.Timestamp, "--prefix", "k", "--as", fmt.Sprint(i, "/"), "--json")
+	}
 }

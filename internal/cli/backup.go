@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -142,9 +143,14 @@ func (s *session) backup(ctx context.Context, req *seampb.StartBackupRequest, de
 	}
 	req.To = cmp.Or(jobs.Started, req.To)
 	asked, w := jobs.To(req.To), backupWatch{session: s, nodes: nodes, to: req.To, steps: s.steps()}
-	j, err := w.until(ctx, func(j *seampb.BackupJob) bool {
-		return j.Latest >= asked.GetWanted() && (!req.Full && req.Encryption == nil || j.LatestFull >= asked.GetWantedFull())
-	})
+	// The recipients that are printed can restore the time that is. So the full backup for a new one is awaited, whoever has named it.
+	done := func(j *seampb.BackupJob) bool {
+		if !slices.Equal(j.Encryption.GetRecipients(), asked.GetEncryption().GetRecipients()) {
+			asked = j
+		}
+		return j.Latest >= asked.GetWanted() && (!req.Full && j.Encryption == nil || j.LatestFull >= asked.GetWantedFull())
+	}
+	j, err := w.until(ctx, done)
 	if err == nil && req.Pin > 0 && j.Pin == 0 {
 		fmt.Fprintf(s.err, "warning: this backup leaves no pin, as %d other places have one, so the next may be full\n", system.MaxBackups)
 	}
@@ -153,7 +159,7 @@ func (s *session) backup(ctx context.Context, req *seampb.StartBackupRequest, de
 			return err
 		}
 		printed := j.Latest
-		if j, err = w.until(ctx, func(j *seampb.BackupJob) bool { return j.Latest > printed }); errors.Is(err, errStopped) {
+		if j, err = w.until(ctx, func(j *seampb.BackupJob) bool { return j.Latest > printed && done(j) }); errors.Is(err, errStopped) {
 			return nil
 		} else if ctx.Err() != nil {
 			fmt.Fprintf(s.err, "The cluster goes on following. To end that, run: seam backup stop %s\n", shellQuote(req.To))
