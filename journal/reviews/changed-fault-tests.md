@@ -2106,3 +2106,11 @@ No second reader has seen these yet.
 | --- | --- | --- |
 | `TestEntriesThatWaitKeepLittleOfTheirFrames` | It collects twice before it counts. Its mutant now takes out the log's copy. | A released frame outlasts one collection in its pool. Its bound is the same. |
 | `TestCollectsBeforeTheRuntimeWouldAndThenRestoresItsGoal` | It waits for a cycle that begins below the runtime's goal, and not for a forced one. | The runtime no longer counts those cycles as forced. |
+
+## With tickets that count deadlines
+
+No second reader has seen this yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The mutant `R71 within-the-ticket` | It names the new `TestDeclinesKeepABatchWithinItsTicket`, which has the same checks. `TestBatchKeepsWithinItsTicket` stays. | The old test's batch now fits in its ticket. |

@@ -127,7 +127,7 @@ func TestAddsGoOnInOrderOnceTheirSequencerIsLost(t *testing.T) {
 	}
 }
 
-// R71. Each of X's transactions tests the time, and so takes a timestamp of its own. There are more than its ticket has.
+// R71. Each of X's transactions tests the time, and so takes a timestamp of its own.
 func TestBatchKeepsWithinItsTicket(t *testing.T) {
 	t.Parallel()
 	c, all := startSharing(t, "X", "Y")
@@ -136,12 +136,16 @@ func TestBatchKeepsWithinItsTicket(t *testing.T) {
 	unlock := holding(c, "X unlock fee")
 	var calls []*Call
 	for range 20 {
-		late := adding("fee")
-		late.Checks = []*seampb.Check{{Condition: &seampb.Condition{Target: seampb.Condition_COMMIT_TIME, Relation: seampb.Condition_LESS, Number: c.Clock() + int64(time.Hour)}}}
-		calls = append(calls, all[0].TransactUnjudged(late, time.Minute, nil))
+		calls = append(calls, all[0].TransactUnjudged(addingInTime(c, "fee"), time.Minute, nil))
 	}
 	c.RunUntil(time.Second, func() bool { return unlock.Held() > 0 })
 	second := all[1].TransactUnjudged(adding("fee"), time.Minute, nil).Wait()
+	requireAllBefore(t, calls, second, unlock)
+}
+
+// requireAllBefore looks at those calls that have been decided, and then lets the rest finish.
+func requireAllBefore(t *testing.T, calls []*Call, second *seampb.Response, unlock *StepRule) {
+	t.Helper()
 	decided := 0
 	for _, call := range calls {
 		if call.Decision != nil {
@@ -172,4 +176,53 @@ func TestIdleCoordinatorLearnsOfANewSequencer(t *testing.T) {
 			t.Errorf("add %d got %v", i, r.Error)
 		}
 	}
+}
+
+func addingInTime(c *Cluster, keys ...string) *seampb.Txn {
+	txn := adding(keys...)
+	txn.Checks = []*seampb.Check{{Condition: &seampb.Condition{Target: seampb.Condition_COMMIT_TIME, Relation: seampb.Condition_LESS, Number: c.Clock() + int64(time.Hour)}}}
+	return txn
+}
+
+// R71. All coordinators share 156,000 timestamps a second. If they took many more than they use, the ranges' time would run ahead of the clock.
+func TestDeadlinesWasteFewTimestamps(t *testing.T) {
+	t.Parallel()
+	c, all := startSharing(t, "X", "Y", "Z")
+	var lead time.Duration
+	var calls []*Call
+	for range 100 {
+		for range 120 {
+			calls = append(calls, pick(c, all...).TransactUnjudged(addingInTime(c, "fee"), time.Minute, func(r *seampb.Response) {
+				lead = max(lead, time.Duration(r.Timestamp-c.Clock()))
+			}))
+		}
+		c.RunFor(time.Millisecond)
+	}
+	for _, call := range calls {
+		if r := call.Wait(); r.Error != nil {
+			t.Fatal(r.Error)
+		}
+	}
+	if lead > 5*time.Millisecond {
+		t.Errorf("at 120,000 a second, a commit time was %v ahead of the clock", lead)
+	}
+}
+
+// R71. Nobody can foresee a decline, which takes a timestamp of its own. So X has more than its ticket allows for.
+func TestDeclinesKeepABatchWithinItsTicket(t *testing.T) {
+	t.Parallel()
+	c, all := startSharing(t, "X", "Y")
+	runAhead(c)
+	all[0].Transact(adding("m"), time.Minute, nil).Wait()
+	unlock := holding(c, "X unlock fee")
+	var calls []*Call
+	for range 20 {
+		declined := adding("fee")
+		declined.Then = append(declined.Then, &seampb.Step{Kind: seampb.Step_FAIL})
+		all[0].TransactUnjudged(declined, time.Minute, nil)
+		calls = append(calls, all[0].TransactUnjudged(adding("fee"), time.Minute, nil))
+	}
+	c.RunUntil(time.Second, func() bool { return unlock.Held() > 0 })
+	second := all[1].TransactUnjudged(adding("fee"), time.Minute, nil).Wait()
+	requireAllBefore(t, calls, second, unlock)
 }

@@ -32,9 +32,10 @@ type adding struct {
 	// busySince is when it was first refused, of late. recurs is set if that was soon after the time before.
 	busySince time.Duration
 	recurs    bool
-	// chain is how many timestamps the batch of pass chainIn is likely to have had before its last use.
-	chain   uint32
-	chainIn uint64
+	// chain is how many timestamps the batch of pass chainIn is likely to have had before its last use, which shares none if it is timed.
+	chain      uint32
+	chainTimed bool
+	chainIn    uint64
 }
 
 // addLock is what a lock has, if it is one.

@@ -173,7 +173,7 @@ func (s *session) run(b *batch, t *Transaction) bool {
 		return t.fail(errTooLarge)
 	}
 	ts := t.stamp(s.timestamp(t, goesAhead))
-	if (!goesAhead || t.plan.Timed()) && t.hasAddLock() {
+	if !goesAhead && !t.plan.Timed() && t.hasAddLock() {
 		s.ticketing.unshared++
 	}
 	s.latest, t.trail.ran, t.trail.session = max(s.latest, ts), s.now, s.id

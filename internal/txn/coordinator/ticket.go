@@ -52,7 +52,7 @@ type sequencing struct {
 	unanswered     int
 	// The name is not checked again before checkAt.
 	checkAt time.Duration
-	// unshared is about how many of a batch have lately had an add lock, and a timestamp of their own.
+	// unshared is about how many of a batch have lately had an add lock, and needed a timestamp that nobody foresaw.
 	unshared int
 }
 
@@ -110,16 +110,17 @@ func (s *session) timestampsNeeded() *seampb.Ticket {
 			continue
 		}
 		var chain uint32
+		timed := t.plan.Timed()
 		for l := range t.slots {
 			from, needed = max(from, l.grant+1), needed || l.adds
-			if l.chainIn == pass && l.adds {
+			if l.chainIn == pass && l.adds && !timed && !l.chainTimed {
 				chain = max(chain, l.chain)
 			} else if l.chainIn == pass {
 				chain = max(chain, l.chain+1)
 			}
 		}
 		for l := range t.slots {
-			l.chain, l.chainIn = chain, pass
+			l.chain, l.chainTimed, l.chainIn = chain, timed, pass
 		}
 		longest = max(longest, chain)
 	}
