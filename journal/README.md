@@ -38,6 +38,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [add-locks](decisions/add-locks.md) | How could every node coordinate transfers on one hot account? |
 | [tickets](decisions/tickets.md) | How do adds that share a lock get their timestamps in the right order? |
 | [payrolls](decisions/payrolls.md) | How does a transaction of thousands of keys not hold up small ones? |
+| [fleeting-records](decisions/fleeting-records.md) | Must a lock that lasts 10 ms pass through the write buffer? |
 | [computed-keys](decisions/computed-keys.md) | How is a key locked that holds a sequence number or the commit time? |
 | [expiry](decisions/expiry.md) | How do holds and keys expire, when no answer may depend on a clock? |
 | [slow-payments](decisions/slow-payments.md) | Where is a payment counted, so that the figures are those that callers see? |
