@@ -63,3 +63,57 @@ The commits "client: spread a transaction to the leader of its request ID" and "
 | p99 of a transfer, a current read and a decline, at 60,000 a second with 1,000 reads | 157, 51, 119 | 71, 34, 95 |
 | the same at 90,000 | beyond its peak | 335, 86, 192 |
 | the longest transfer at the peak | 355 | 592 to 702 |
+| the longest when the first coordinator is killed at 60,000, from the later runs | 1,206 | 358 |
+
+At the same load, spreading is better in every row that has a target, so it is on. **At 80% of its own peak it is worse than one coordinator at 80% of that one's**: a later run at 100,000 gave 619, 163 and 665.
+Two runs of this turn that killed a node are left out, since they did not choose the coordinator.
+
+## Afterwards
+
+This build also [keeps locks out of the write buffer](../decisions/fleeting-records.md), and has other work on the nodes' CPU and a new compiler's profile, so the gain is not that change's alone.
+It took turns with 9140bf3d, which has one coordinator. The processors waited 7 s for their host in five minutes.
+
+| | 9140bf3d | now |
+| --- | --- | --- |
+| the peak | 64,400, 65,400, 66,200 | 120,900, 117,400, 120,400 |
+| CPU for a transfer there, µs | 88, 89, 83 | 80, 82, 80 |
+| p50 and p99 at 50,000 | 54 and 114, 45 and 139 | 18 and 49, 18 and 42, 15 and 39 |
+| CPU there | 94, 94 | 149, 148, 145 |
+| garbage there, KB on three nodes | 20, 21 | 20, 19, 19 |
+
+| stage, in the median run at 50,000 | the least | typical | slowest 1% |
+| --- | --: | --: | --: |
+| to the coordinator | 0.05 | 0.3 | 1.2 |
+| waiting for the next round | 0 | 4.2 | 13.9 |
+| the Locks | 0.7 | 4.5 | 14.7 |
+| the ticket | 0.05 | 0.3 | 0.6 |
+| running the batch, and its Commit | 0.7 | 3.1 | 6.2 |
+| the Unlocks | 0.7 | 4.5 | 9.7 |
+| making the answer | 0.05 | 0.2 | 0.6 |
+| **in all** | **2.3** | **17.3** | **46.8** |
+
+Treating steps like plain writes, with both late followers and gathering, lost: 41 and 99 ms at 50,000, and a peak of 108,700. In these short runs the garbage hardly fell, though it did in longer ones.
+
+## On separate machines
+
+They had four cores each, and TLS. There were 54 ranges of accounts and 54 of journal. The hosts took up to 60% of some machines, and replicas were still moving. Each figure is one run.
+
+| | 3 machines | 18 machines |
+| --- | --- | --- |
+| p50 of a write, ms | 4.3 | 5.7 |
+| p50 of a transfer at 5,000 a second; with spreading off | 26; 26 | 55; 64 |
+| the peak with a fee; with spreading off | 49,900; 32,600 | 48,600; 20,000 |
+| the peak with statements | 28,900 | 24,400, and 1,124 failed of overload |
+| p99 of a read and of a decline, at 80% of the peak | 168, 440 | 126, 473 |
+
+**They did not scale.** At the peak the 18 used 1.1 to 1.9 of their four cores, and most coordinators made 10 to 17 batches a second, of about 250. A step took 15 ms at the median and 250 at the p99.
+That build could also keep a stale sequencer's name for ever, which was mended afterwards.
+
+## What stands in the way
+
+- **The peak on three nodes.** At 80 µs, twelve cores that never waited would carry 150,000. They wait a fifth of the time, since two workers on each node take 47% of the CPU. Every replica applies every Lock and Unlock, which is 29%.
+- **The p99.** A transfer takes two whole cycles of 8 ms, so a stall of 10 ms anywhere exceeds 25. Rounds were not pipelined. By calculation a second session would save an eighth of the median, for twice the steps, and at 50,000 steps already cost 65 µs of each 148.
+- **Three times a write.** A transfer is three commits in a row, and half a round of waiting. Only an answer at the Commit, against R30, or Locks that are not waited for, would make it fewer.
+- **Many machines.** Every coordinator sends a step to nearly every range in each round, and a key has one step under way. So a slow range holds up all the transfers on its keys, and the fee's range holds up all of them.
+  A nearly empty busy account must also be freed by all 18 before the first can have it. Which of those matters most was not measured.
+- **Statements on Zipf accounts.** A line needs the exact balance, and three quarters of the transfers have a busy account. So 99% ran on one node, at 35,500 a second.
