@@ -195,6 +195,11 @@ func TestALateLoadBringsBackNoKeyWhoseDeletionIsCollected(t *testing.T) {
 	if s.must(err); ranges[0].GcThreshold != s.at {
 		t.Errorf("the standby has collected up to %d, not %d", ranges[0].GcThreshold, s.at)
 	}
+	for _, n := range s.c.Nodes { // a cache may still have the deletion
+		n.Stop()
+		n.Start()
+		s.c.RunFor(5 * time.Second)
+	}
 	s.deliver(late)
 	s.openAt(s.at)
 }
