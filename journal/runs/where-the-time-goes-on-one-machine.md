@@ -5,7 +5,7 @@
 ## The method
 
 Three nodes of 8 cores and 7 GiB shared one disk on a virtual machine of 32 cores. They served 550,000 ops/s in 8,000 ranges, with archival. Latencies are in ms. No answer was wrong, and no request failed.
-A trial build timed one request in 32 at each stage, in all four processes, and every round, sync and collection. It is the commit "trial: record the stages of requests, rounds and syncs", with `scripts/stages`.
+A trial build timed one request in 32 at each stage, in all four processes, and every round, sync and collection. It is the commit "trial: record the stages of requests, rounds and syncs", with `scripts/stages`, on the branches `trial-stages-first` and `trial-stages`.
 
 | | accounts | seconds | faults | the processors waited for the host, s | stolen during the traffic |
 | --- | --- | --- | --- | --- | --- |
@@ -97,6 +97,18 @@ Only a round's worth now goes ahead of the line. **That was not tried at the ful
 The client also measured each node against the quickest, which is an idle one that is catching up. So that got the follower reads at its return, and kept each until it could refuse it.
 On small nodes, their p99 was once 1,081 and 1,213 in the two seconds after a restart; the next run did not repeat that. A node that says it is slow no longer counts as the quickest. That has a unit test, and was not timed alone.
 Refusing those reads at once on the node was built first, and reverted: a node counts as lagging after every start or snapshot, when most of its replicas could answer.
+
+## A node that is killed or frozen
+
+This was not run at 60% of the rate. Three nodes and the driver shared four cores of a crowded machine, and each node in turn was frozen for 3 s, 13 times in all, at 25,000 ops/s in 3,000 ranges. No answer was wrong.
+
+| | the longest write, at each node's first freeze | at the later ones | failed requests |
+| --- | --- | --- | --- |
+| the first run | 769, 818, 758 | 1,345 at the fourth | 71,837, when another program used up the machine's memory and the driver stood still too; nothing after the fourth is judged |
+| the second, with a load average near 90 | 847, 1,013, 1,326 | 1,093 to 2,388; 1,475 at a node's fifth | 0 |
+
+**So the limit of a second was missed.** The likely cause is that [timeouts stretch](../decisions/stalls.md#the-stretched-timeouts) by eight times a store's delays, which were long there. That was not shown, and the first run's fourth freeze came while the machine seemed calm.
+In a third run, with poisoned memory, large values, request IDs and ten splits and merges a second, a kill cost 159 ms and a freeze 779. Nothing failed, and the replicas agreed.
 
 ## What stands in the way
 
