@@ -35,3 +35,13 @@ an older version. The guard is now where every lookup and every iterator passes.
 The test also passes when built with the release's profile and `-trimpath`, and with `-race`. Inlining does not hide a frame from `CallersFrames`. A reader that shares another's failed read is told on its own stack.
 By reading, Pebble's checks for overlap and its loading of an ingested table ask for the iterator's error. A compaction does not after its first seek, but gets it on closing, which
 `TestBadPageFailsAReadOrLeavesItRight` covers. That was no full audit of Pebble.
+
+## When flushes began to cut
+
+[Runs](../decisions/runs.md) turned on Pebble's `IngestSplit`, so an ordinary flush may now cut a table. The guard took every read of a cut for one of the two seeks, and so a bad page in the table's
+index or properties stopped a store that would have gone on before. Of a table's last 16 pages, two did, and none with `IngestSplit` off.
+
+Pebble returns the errors of those other reads. The guard now looks only for the two functions that do not, and the flush falls back on one enclosing table, as it does for any other bad page.
+`TestFlushOfARunOutlivesABadPageInTheTableThatItCuts` failed before, and the install's test fails if either name is left out.
+
+One page can still stop the store: that of the last block before a gap, if the table that goes there is not a run's. A run's look ahead reads it first. That is from reading, and no test shows it.

@@ -59,15 +59,17 @@ func (f *Failure) Outlived(err error) {
 	}
 }
 
-// excising reports whether the caller is reading for Pebble to cut a table. That is the one read whose error Pebble
+// excising reports whether Pebble is seeking what a cut leaves of a table. That is the one read whose error Pebble
 // takes for the end of the data: it would drop the sound keys on that side of the cut, so the engine must fail before
 // its manifest says so. A cut may be put off until a flush or the next start, so only the stack can tell.
+// Its other reads return their errors, and the flush of a run must outlive those.
 func excising() bool {
 	var callers [128]uintptr
 	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
 	for {
 		frame, more := frames.Next()
-		if found := strings.HasSuffix(frame.Function, "(*DB).exciseTable"); found || !more {
+		found := strings.HasSuffix(frame.Function, ".determineLeftTableBounds") || strings.HasSuffix(frame.Function, ".determineRightTableBounds")
+		if found || !more {
 			return found
 		}
 	}

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -248,4 +249,51 @@ func garbageKeys(g *Garbage) (stored []byte) {
 		stored = append(stored, g.changes.Key(&g.changes.List[i])...)
 	}
 	return stored
+}
+
+// Pebble cuts a table in two for a run that lies in its gap. It then reads the pages around the gap, and the index and properties at the end.
+func TestFlushOfARunOutlivesABadPageInTheTableThatItCuts(t *testing.T) {
+	t.Parallel()
+	const each, size, page = 1200, 5000, 4096
+	options := Options{MemTableBytes: 64 << 20, ValuesInTables: inTables, Damaged: func(error) {}, Fatal: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
+	write := func(e *Engine, n int, prefixes ...string) error {
+		b := e.NewBatch()
+		for _, prefix := range prefixes {
+			for i := range n {
+				check(t, b.Put(numbered(prefix, i), Version{Timestamp: 1, Created: 1, Count: 1, Value: noise(i, 1, size)}))
+			}
+		}
+		return errors.Join(b.Commit(), e.flush())
+	}
+	sound := vfs.NewCrashableMem()
+	e := must(Open(sound, "db", options))
+	check(t, write(e, each, "a", "z"))
+	name := e.pathOf(must(e.db.SSTables())[6][0])
+	check(t, e.Close())
+	content, cuts := must(io.ReadAll(must(sound.Open(name)))), 0
+	for back := 1; back <= 24; back++ {
+		at := len(content) - back*page
+		if back > 14 {
+			at = len(content)/2 - (back-14)*page
+		}
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		e := must(Open(disk, "db", options))
+		overwrite(t, disk, name, at, []byte{content[at] ^ 1})
+		if err := write(e, each/2, "m"); err != nil {
+			t.Errorf("with byte %d wrong, the engine has failed: %v", at, err)
+		} else if must(e.db.SSTables())[6][0].Virtual {
+			cuts++
+		}
+		for _, prefix := range []string{"a", "m", "z"} {
+			for i := 0; i < each/2; i += 50 {
+				if got, err := e.Get(numbered(prefix, i), never, Tombstones{}); err == nil && !bytes.Equal(got.GetValue(), noise(i, 1, size)) {
+					t.Errorf("with byte %d wrong, %s is not as it was written", at, numbered(prefix, i))
+				}
+			}
+		}
+		_ = e.Close() // it may have failed
+	}
+	if cuts == 0 || cuts == 24 {
+		t.Errorf("%d flushes cut the table", cuts)
+	}
 }
