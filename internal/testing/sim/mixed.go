@@ -10,12 +10,15 @@ import (
 // FirstMixedSeed and the billion seeds after it combine the faults that the other bands keep apart.
 const FirstMixedSeed = 6_000_000_000
 
+// FirstRushSeed and the billion seeds after it have stores that pace their idle ranges as if they had 25,000 replicas more.
+const FirstRushSeed = 84_000_000_000
+
 // FirstOldestSeed and the seeds after it repeat the bands at the oldest cluster version. Those before it are at the newest.
 const FirstOldestSeed = 100_000_000_000
 
 // A mix is what a seed plays, besides an ordinary storm.
 type mix struct {
-	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread, farewells, regions, expiry bool
+	transactions, damage, mistakes, clock, cold, pins, policies, backup, feeds, floors, queues, spread, farewells, regions, expiry, rush bool
 	// endures has a bad disk go on being damaged during a lasting fault.
 	endures bool
 }
@@ -54,6 +57,8 @@ func mixOf(seed uint64) mix {
 		return regionMixes[seed%uint64(len(regionMixes))]
 	case seed/1e9 == FirstExpirySeed/1e9:
 		return mix{expiry: true, clock: seed%4 != 0, transactions: seed%3 == 0}
+	case seed/1e9 == FirstRushSeed/1e9:
+		return mix{rush: true, transactions: seed%3 == 0, feeds: seed%4 < 2, floors: seed%4 == 0}
 	case damages(seed):
 		return mix{damage: true}
 	case seed >= FirstMistakeSeed && !runsCold(seed) && !transacts(seed):
@@ -86,6 +91,9 @@ func (m mix) configure(config Config) Config {
 	}
 	if config.Expiry = m.expiry; m.expiry { // a lone machine has no second clock
 		config.Nodes = max(config.Nodes, placement.Replication)
+	}
+	if m.rush {
+		config.FeignedReplicas = 25_000
 	}
 	if m.policies {
 		config = withPolicies(config)

@@ -53,3 +53,8 @@ func TestMixedBands(t *testing.T) {
 	t.Parallel()
 	t.Log(runSeeds(t, slices.Collect(Seeds(FirstMixedSeed, len(mixes))), false))
 }
+
+func TestStormsAmongVeryManyReplicas(t *testing.T) {
+	t.Parallel()
+	t.Log(runSeeds(t, slices.Collect(Seeds(FirstRushSeed, 4)), false))
+}
