@@ -221,6 +221,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [review-upgrades-and-pins](reviews/review-upgrades-and-pins.md) | Do upgrades, settings and pins hold up on real processes? |
 | [review-of-0.4-answers](reviews/review-of-0.4-answers.md) | Can the changes of release 0.4 give a wrong answer? |
 | [attack-on-add-locks](reviews/attack-on-add-locks.md) | Can add locks or computed keys lose a payment, answer wrongly or starve a caller? |
+| [attack-on-audits-and-the-standby](reviews/attack-on-audits-and-the-standby.md) | Can an append-only certificate change an entry, an encrypted place show a key, or a standby differ from a restore? |
 | [attack-on-tickets](reviews/attack-on-tickets.md) | Can tickets, or payrolls that run apart, misorder a payment or stall the others? |
 | [attack-on-farewells-and-floors](reviews/attack-on-farewells-and-floors.md) | Can a clean stop, an early drop or an idle range lose a write, or stop a range? |
 | [attack-on-log-7-and-value-files](reviews/attack-on-log-7-and-value-files.md) | Can the log's copies or the value files lose a write, a store or the disk's room? |

@@ -9,10 +9,15 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 )
+
+// busyEntry has a range to itself, so its request IDs can spill.
+var busyEntry = fmt.Appendf(nil, "a/j/%019d", 7)
 
 // A forger draws requests on a few entries and accounts, valid or not.
 type forger struct{ *rand.Rand }
@@ -80,9 +85,11 @@ func (f forger) mutation() *seampb.Mutation {
 func (f forger) send(a appender) error {
 	ctx, id := a.t.Context(), fmt.Sprint("a/id/", f.IntN(1<<f.IntN(30)))
 	switch draw := f.IntN(100); {
-	case draw < 30:
-		return errOf(a.kv.Mutate(ctx, f.entry(), f.mutation(), client.RequestID(id)))
-	case draw < 31:
+	case draw < 15: // here the node itself makes a transaction of a put that spills
+		return errOf(a.api.Put(ctx, &apipb.PutRequest{Key: string(busyEntry), Value: new(string(f.value())), RequestId: &id}))
+	case draw < 40:
+		return errOf(a.kv.Mutate(ctx, [][]byte{f.entry(), busyEntry}[f.IntN(2)], f.mutation(), client.RequestID(id)))
+	case draw < 41:
 		payroll := client.NewTxn().Put(f.entry(), f.value())
 		for i := range 600 {
 			payroll.Add(fmt.Appendf(nil, "a/pay/%d", i), 1)
@@ -99,12 +106,14 @@ func (f forger) send(a appender) error {
 	return err
 }
 
-// Transactions are spread over the nodes, with add locks, and each entry's request IDs soon spill.
+// Transactions are spread over the nodes, with add locks, and one entry's request IDs soon spill.
 func TestNoRequestOfAnAppenderChangesAnEntry(t *testing.T) {
 	t.Parallel()
-	a := startAppenderWith(t, func(s *settings.Settings) { s.TxnSpreadFrom, s.RequestMaxBytes = 1, 1<<10 })
-	must(t, a.root.Split(t.Context(), fmt.Appendf(nil, "a/j/%019d", 7)))
-	must(t, a.root.Split(t.Context(), fmt.Appendf(nil, "a/j/%019d\x00", 7)))
+	a := startAppenderWith(t, func(s *settings.Settings) {
+		s.TxnSpreadFrom, s.RequestMaxBytes, s.RangeMaxBytes, s.RangeMinBytes = 1, 1<<10, 8<<10, 1<<10
+	})
+	must(t, a.root.Split(t.Context(), busyEntry))
+	must(t, a.root.Split(t.Context(), keys.Next(busyEntry)))
 	seed, known := rand.Uint64(), map[string]client.Item{}
 	var declined atomic.Int64
 	for round := range uint64(20) {

@@ -2055,13 +2055,17 @@ Their author changed these with the rule (R72). No second reader has judged them
 
 ## Encryption
 
-No limit, timing, workload or seed was changed. No second reader has judged these yet.
+No limit, timing, workload or seed was changed.
 
 | test | change |
 | --- | --- |
 | the scenarios `upgrade` and `upgrade-calm` | At each of their four looks at the new guards, an encrypted backup must also be refused, and write no file. |
 | `TestArchiveGoesToS3AndComesBackAsAnExport` | It denied every GET, and wanted the read-back to fail. An archival now lists the place first, to see whether it is encrypted, and so fails sooner. The test keeps that case, and adds one in which only reads of files are denied, with the old demands. |
 | `TestALaterFormatIsNamedAndIsNoDamage` | Format 2 is now that of encrypted files, so it tries format 3. |
+
+A second reader found the scenarios **stricter**: their old look comes first and is unchanged. The new one is asked until it holds, but a backup that had gone through would leave files, and so fail it for good. It asks whichever node answers, and so may miss one of either release.
+The two tests are **as strict**. The archive's keeps both of its demands in each case, and the format's both of its own.
+
 ## Tickets
 
 No second reader has judged these yet. [Adds are now dated in order](../decisions/tickets.md), so both loosenings of the oracle for add locks are undone. No limit or seed changed.
