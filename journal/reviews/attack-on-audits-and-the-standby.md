@@ -48,16 +48,17 @@ Salvages were tried only through those tests.
 The promise: once open, it has just what a restore of its time has.
 
 A cluster of three took spread transfers with fees and statements, puts of up to 60 KB, keys in order, span deletes, declined writes with request IDs, and keys that expire. Its backup was encrypted.
-Nine standbys of three nodes followed it in turn. Each lost a node and its command. Then `seam open --as-it-is` was killed within 0.1 s, with all the nodes, and was run again.
+Twelve standbys of three nodes followed it in turn. Each lost a node and its command. Then `seam open --as-it-is` was killed within 0.1 s, with all the nodes, and was run again.
 
 | the last round | runs |
 | --- | --- |
-| Changes, of which one file was missing. In one run the recipient had changed. | 5 |
-| The whole state after a gap, with one file missing | 2 |
-| Rounds went on, and ranges merged, up to the opening | 2 |
+| Changes, of which one file was missing. In one run the recipient had changed. | 6 |
+| The whole state after a gap, with one file missing | 3 |
+| Rounds went on, and ranges merged, up to the opening | 3 |
 
 Each was compared with the image that a restore of its time loads: a scan, a read of each key that the place changed later, and the versions and request IDs in a new backup of the standby.
-There were up to 79,226 keys and 60,582 request IDs. None differed, and `seam check` passed. Keys under the expiry policy were allowed to be missing, but not to differ.
+There were up to 90,000 keys and 60,582 request IDs. None differed, and `seam check` passed. Keys under the expiry policy were allowed to be missing, but not to differ.
 
 In two runs the threshold for dated requests seemed 3 and 9 s too late. The comparison was wrong: a restore raises that threshold to the one for request IDs, which gives the same figure.
-No merge was seen in the middle of a broken round, and these runs had no prune. The scenario `standby` has that.
+A print in the last two broken rounds showed that opening took back 4,786 and 4,290 entries, so the rounds were really half loaded. The one prune deleted nothing, since standbys' marks held the files. The scenario `standby` has prunes that do.
+Two more runs were lost to the script, and compared nothing. In one `seam open` was refused a connection just after the nodes were started, and in the next the new nodes never listened. Their logs were not kept. Neither came back once the script waited for the nodes.
