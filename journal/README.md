@@ -191,6 +191,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [whole-job](runs/whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
 | [final-figures](runs/final-figures.md) | Which runs are behind the guide to performance? |
 | [transfer-stages](runs/transfer-stages.md) | Where does the time of a transfer go, and what shortened it? |
+| [six-minutes-with-runs](runs/six-minutes-with-runs.md) | Where do the room and the engine's time go in six minutes at full size? |
 | [one-sync-and-value-files](runs/one-sync-and-value-files.md) | What did the main job and transfers measure with one sync and value files? |
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |

@@ -1,7 +1,7 @@
 # Runs: which values lie apart
 
 Values of under 512 bytes now stay in the tables where keys are written in order, and go to [value files](value-files.md) where they are scattered. Such a *run* gets tables of its own, which go straight to the lowest level.
-**The three rules were compared only on scale models.** The comparison at full size ran, and its figures were lost.
+**The three rules were compared only on scale models.** The comparison at full size ran, and its figures were lost. [A later run](../runs/six-minutes-with-runs.md) has runs alone.
 
 ## The problem
 
