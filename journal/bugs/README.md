@@ -610,6 +610,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [Two lines of one account had the same commit time](lines-with-one-commit-time.md) | |
 | [A coordinator that missed a change of sequencer was kept out for ever](stale-sequencer-keeps-a-node-out.md) | |
 | [Payments with deadlines drove the ranges' time ahead of the clock](tickets-wasted-timestamps.md) | |
+| [A payroll that gave up kept free keys from everybody](payroll-leaves-its-turns-behind.md) | |
 | [A change counted on an entry that closed nothing, and a write fell beneath a floor](floor-left-to-an-entry-that-closed-nothing.md) | |
 | [A start that failed spent the farewell](failed-start-spent-the-farewell.md) | |
 | [With copies, a failed write could cost the store again](failed-write-with-a-copy-cost-the-store.md) | |

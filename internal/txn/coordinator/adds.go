@@ -15,7 +15,8 @@ import (
 
 const (
 	// sole is among the wants of all but a quiet leg, and is never sent. Only an exclusive lock has it.
-	sole steps.Flags = 1 << 15
+	sole  steps.Flags = 1 << 15
+	apart             = steps.Queues | steps.Yields
 	// A reader's gap, or another's turn with a key, takes about stepsPerTurn. A key is contended if it is busy for longer, or again within recentTurns.
 	stepsPerTurn, recentTurns = 6, 8
 	shortestTurn              = 5 * time.Millisecond
@@ -65,7 +66,7 @@ func (t *Transaction) ShareKeys(yields bool) {
 
 // RunApart takes the place of ShareKeys for a transaction that has its own coordinator beside another. It
 // has a place in line for its busy keys, keeps the rest meanwhile, and is sent back if its turn does not soon come.
-func (t *Transaction) RunApart() { t.sharing, t.yields = steps.Queues, true }
+func (t *Transaction) RunApart() { t.sharing, t.yields = apart, true }
 
 // askToAdd counts a transaction in what its slots will ask for. It comes before it marks them as wanted.
 func (t *Transaction) askToAdd() {
@@ -169,7 +170,7 @@ func (s *session) noteBusy(l *slot) {
 // awaitsTurn reports whether a transaction that shares its keys is to keep them all, while one is busy.
 // Most are free again within a round, and to let go of the others would cost another.
 func (s *session) awaitsTurn(t *Transaction, busy *slot) bool {
-	if t.yields && t.sharing == steps.Queues { // it runs apart, and the other coordinator's rounds may be far longer than its own
+	if t.sharing == apart { // it runs apart, and the other coordinator's rounds may be far longer than its own
 		return !t.narrowed && s.now-busy.busySince <= s.patience()
 	}
 	crowded := busy.recurs || busy.askers > 1 && busy.asked&sole != 0

@@ -49,7 +49,7 @@ type state struct {
 	computes bool
 	// stores says what room it needs, and inSpans what it must be told of a key in its spans.
 	stores, inSpans steps.Flags
-	// sharing is steps.Queues or steps.Yields if it takes add locks. short is set between a batch's two tries at it.
+	// sharing is steps.Queues or steps.Yields if it takes add locks, and both if it runs apart. short is set between a batch's two tries at it.
 	sharing       steps.Flags
 	yields, short bool
 	misses        uint8

@@ -34,6 +34,7 @@ const (
 	// Joined is set by the range, on an add lock that it grants beside another. A fence that has it keeps out only those.
 	Joined
 	// Queues keeps its turn from the first refusal, since add locks leave no gaps. Yields never has a turn.
+	// With both it soon gives up, so its turn is kept only while it asks.
 	Queues
 	Yields
 	allFlags = 1<<iota - 1

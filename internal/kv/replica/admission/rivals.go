@@ -45,9 +45,10 @@ func (all *rivals) note(step *seampb.SessionStep, reply *seampb.StepReply, soon 
 		var asked steps.Lock
 		asked, rest = steps.FirstLock(rest)
 		until, queues := soon, asked.Flags&steps.Queues != 0
-		if queues {
+		switch asked.Flags & (steps.Queues | steps.Yields) {
+		case steps.Queues:
 			until += usualPatience
-		} else if asked.Flags&steps.Yields != 0 {
+		case steps.Yields:
 			continue
 		}
 		switch i := slices.IndexFunc(*all, func(r rival) bool { return r.nonce == step.Session.Nonce && r.Meets(asked.Extent) }); {

@@ -1,0 +1,23 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/txn/steps"
+)
+
+// A payroll that runs apart gives up without a word. Its turn would then keep a free key from everybody.
+func TestTurnOfOneThatSoonGivesUpEndsWithItsAsking(t *testing.T) {
+	const soon = 20 * time.Millisecond
+	for flags, lasts := range map[steps.Flags]bool{steps.Queues: true, steps.Queues | steps.Yields: false} {
+		var all rivals
+		step := &seampb.SessionStep{Session: &seampb.Session{Nonce: 1}, Locks: steps.AppendLock(nil, steps.Lock{Extent: steps.Extent{Key: []byte("fee")}, Flags: flags})}
+		all.note(step, &seampb.StepReply{Grants: steps.AppendGrant(nil, &steps.Grant{Status: steps.Busy})}, soon)
+		before := all.expire(soon / 2)[0].waits
+		if after := all.expire(2 * soon); !before || after[0].waits != lasts {
+			t.Errorf("with the flags %b it had a turn at first: %v, and later: %v", flags, before, after[0].waits)
+		}
+	}
+}
