@@ -33,6 +33,8 @@ type tenant struct {
 	tombstones      Tombstones
 	last, threshold int64
 	held            []func()
+	// runs is set if it also writes long stretches of new keys.
+	runs bool
 }
 
 func newTenant(t *testing.T, seed, id uint64) *tenant {
@@ -84,6 +86,22 @@ func (n *tenant) write() {
 		}
 	}
 	check(n, b.Commit())
+}
+
+// writeRun goes on after some key, as a journal does.
+func (n *tenant) writeRun() {
+	b, after, size := n.e.NewBatch(), n.key(), 100<<n.rnd.IntN(5)
+	after = fmt.Sprintf("%s/%019d", after[:min(len(after), 12)], n.last)
+	for i := range (leastRunBytes << n.rnd.IntN(3)) / size {
+		n.last++
+		key, v := string(numbered(after, i)), Version{Timestamp: n.last, Created: n.last, Count: 1, Value: noise(i, n.last, size)}
+		check(n, b.Put([]byte(key), v))
+		if n.model[key], n.keys = append(n.model[key], v), append(n.keys, key); b.Large() {
+			check(n, b.Commit())
+		}
+	}
+	check(n, b.Commit())
+	slices.Sort(n.keys)
 }
 
 func (n *tenant) read() {
@@ -206,11 +224,14 @@ func (n *tenant) run(steps int) {
 		if n.rnd.IntN(8) == 0 {
 			rare[n.rnd.IntN(len(rare))]()
 		}
+		if n.runs && n.rnd.IntN(10) == 0 {
+			n.writeRun()
+		}
 		usual[n.rnd.IntN(len(usual))]()
 	}
 }
 
-var stormSeeds = flag.Uint64("storm.seeds", 3, "how many seeds TestSpansUsedAtOnceMatchTheirModels plays")
+var stormSeeds = flag.Uint64("storm.seeds", 3, "how many seeds TestSpansUsedAtOnceMatchTheirModels plays, and three times as many as the one with runs")
 
 // Real threads write, scan, collect, clear and install, with keys and values of every size, while
 // Pebble compacts beneath them. The engine is opened again with other sizes, after a crash or not.
@@ -219,12 +240,26 @@ func TestSpansUsedAtOnceMatchTheirModels(t *testing.T) {
 	for seed := range *stormSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			storm(t, seed)
+			storm(t, seed, false)
 		})
 	}
 }
 
-func storm(t *testing.T, seed uint64) {
+// Runs have Pebble cut tables at any key, while they are being read, compacted and installed over.
+func TestSpansWithRunsMatchTheirModels(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes much, which is slow under the race detector")
+	}
+	t.Parallel()
+	for i := range *stormSeeds / 3 {
+		t.Run(fmt.Sprint(1+i), func(t *testing.T) {
+			t.Parallel()
+			storm(t, 1+i, true)
+		})
+	}
+}
+
+func storm(t *testing.T, seed uint64, runs bool) {
 	rnd := rand.New(rand.NewPCG(seed, 99))
 	mem := crashfs.New()
 	fs, dir := vfs.FS(mem), "db"
@@ -240,7 +275,7 @@ func storm(t *testing.T, seed uint64) {
 		var busy, upkeep sync.WaitGroup
 		var over atomic.Bool
 		for _, n := range tenants {
-			n.e = e
+			n.e, n.runs = e, runs
 			busy.Go(func() { n.run(40) })
 		}
 		pause := time.Millisecond << rnd.IntN(7)
