@@ -6,6 +6,8 @@ Each was written before its machines were rented.
 
 1. **At the reference user's size, where does the main job's time go, and how far is that from what the machines allow?** One machine cannot say: there the servers share a disk, have no network between them, and batch a hundred times as much. It takes 102 machines of 4 cores, and 16 drivers.
 2. **What gives way first when that fleet is pushed**, with two or three times the rate, or with transfers? The same machines answer that.
+3. **With add locks on, do 18 machines carry four times the transfers of three?** One machine has too few cores to say. It takes 21 machines of 4 cores, and two drivers of 8.
+4. **Where does the time go after the changes to the request's path and the engine, and how much of the first run's tail was its drivers'?** It takes the 102 machines again, with 48 drivers.
 
 ## The method
 
