@@ -60,6 +60,11 @@ func TestFailedWritesOfCopiesThatCannotBeReadBackCostNoStore(t *testing.T) {
 	}})
 	c.WaitHealthy()
 	check, kv := write(t, c), connect(t, c.Endpoints(), nil)
+	// A new store's first two log files, of 1 MiB each, are older than its version and take no copies.
+	for range 40 {
+		_, err := kv.Put(t.Context(), []byte("k"), make([]byte, 64<<10))
+		must(t, err)
+	}
 	for i := range disks {
 		id := c.Node(i).StoreID()
 		disks[i].armed.Store(true)

@@ -2118,3 +2118,11 @@ No second reader has seen this yet.
 | test | change | why |
 | --- | --- | --- |
 | The mutant `R71 within-the-ticket` | It names the new `TestDeclinesKeepABatchWithinItsTicket`, which has the same checks. `TestBatchKeepsWithinItsTicket` stays. | The old test's batch now fits in its ticket. |
+
+## A new store's first log files
+
+| test | change | why |
+| --- | --- | --- |
+| `TestFailedWritesOfCopiesThatCannotBeReadBackCostNoStore` | It writes 2.5 MiB before it arms the first disk. Its fault, its waits and its checks are the same. | Its fault needs a frame with a copy. A new store makes its first two log files before it has version 4, so it takes two syncs for its first 2 MiB. With the race detector on crowded cores, the test's own puts did not fill them in 30 s, and the fault never struck: 5 of 10 processes failed, and then 0 of 20 runs. |
+
+Short tests of real nodes therefore spend little time on the path with one sync. A log could rename its older spares as soon as it may copy. That was not tried.
