@@ -66,3 +66,25 @@ Leaders moved 106 times a second, and replicas 27 times, which fell to 12 as the
 | the same in a closed loop | 29,000 a second. **With add locks, 19,000** |
 
 A transfer here takes about ten times as long as a write does inside its server, and 306 servers carry fewer of them than three do on one machine. That, and not the ledger's traffic, is the fleet's worst gap.
+
+## Transfers on 3 and 18 machines
+
+[The stages of a transfer](transfer-stages.md) has the figures: 18 machines carried no more than three. These are where the machines' time went, at the peak with a fee, as the median and the greatest.
+
+| | 3 machines | 18 |
+| --- | --- | --- |
+| computing, % of the cores | 37, 38 | 21, 33 |
+| in the kernel | 29, 29 | 32, 40 |
+| stolen by the host | 1, 1 | 19, 61 |
+| waiting | 27, 31 | 23, 48 |
+| a sync, ms | 4.1, 4.7 | 4.8, 95 |
+| a step inside its server, ms, at p50 and p99 | up to 15, 50 | up to 15, 250 |
+
+Among 18, each coordinator made only about 11 batches a second, and one machine's work waited 337 ms for a worker. A round waits for every store that it touches, so that machine may have set everyone's pace. That is a guess.
+The hosts of the 18 were also far more crowded than those of the three, and a bug that stopped spreading was fixed afterwards, so the comparison must be made again.
+
+## The second run was lost
+
+It had 48 drivers, on 48dc7bcf. Ten of the 150 machines could not be reached by their peers, and the programs could not be copied to them at first. The floor did not run, 303 servers joined, and traffic had not begun 220 s after the drivers started.
+No logs were kept, so it is not shown that the machines alone were to blame. The steps had been queued together, and so went on for 17 minutes after the first had failed. It cost about 200 core-hours. Look at each step's result before starting the next.
+Question 4 is still open.
