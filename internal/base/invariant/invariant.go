@@ -17,3 +17,12 @@ func Check(ok bool, what string) {
 func Broken(format string, args ...any) {
 	panic("broken invariant: " + fmt.Sprintf(format, args...))
 }
+
+// Poison overwrites memory that is to be used again, in a thorough build. Whoever still reads it then gets nothing that could be right.
+func Poison(memory []byte) {
+	if Thorough {
+		for i := range memory {
+			memory[i] = 0xdb
+		}
+	}
+}

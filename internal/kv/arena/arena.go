@@ -46,7 +46,11 @@ type Write struct {
 	mutation  seampb.Mutation
 	condition seampb.Condition
 	first     [1]*seampb.Condition
+	plain     bool
 }
+
+// Plain reports whether Decode has found a write that could lie in an arena.
+func (w *Write) Plain() bool { return w.plain }
 
 // A Reply is a response to a read, with memory for its item.
 type Reply struct {

@@ -80,6 +80,7 @@ func (r *Arena) decode(data []byte) bool {
 // Decode fills in an empty write, plain or not, which then points into data. It always has a mutation.
 func (w *Write) Decode(data []byte) error {
 	if w.decodePlain(data) {
+		w.plain = !w.DeletesSpan()
 		return nil
 	}
 	*w = Write{}

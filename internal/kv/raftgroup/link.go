@@ -42,7 +42,7 @@ type LinkHost interface {
 	// NextNumber counts the appends of all its links, from 1.
 	NextNumber() *uint64
 	// SendFrame sends a frame at the next flush, and PromiseFrame once all that is logged by then is durable (R34).
-	// Neither reaches any process but the link's (R35).
+	// Neither reaches any process but the link's (R35). A promised frame is the host's to release.
 	SendFrame(*Link, *wire.Frame)
 	PromiseFrame(*Link, *wire.Frame)
 }
@@ -69,7 +69,9 @@ func (l *Link) frame() *wire.Frame {
 func (l *Link) Flush() (due time.Duration) {
 	now, f := l.host.Now(), l.frame()
 	if len(l.acks) > 0 {
-		l.host.PromiseFrame(l, &wire.Frame{FromWorker: f.FromWorker, ToWorker: f.ToWorker, Acked: slices.Clone(l.acks)})
+		answer := wire.NewFrame()
+		answer.FromWorker, answer.ToWorker, answer.Acked = f.FromWorker, f.ToWorker, append(answer.Acked, l.acks...)
+		l.host.PromiseFrame(l, answer)
 		l.acks = l.acks[:0]
 	}
 	if due := l.reviewDue(); len(f.Appends) > 0 || due != 0 && now >= due { // notices alone are in no hurry

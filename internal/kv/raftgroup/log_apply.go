@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -46,8 +47,14 @@ func (l *Log) endTurn() (took bool) {
 	return took
 }
 
-// ReleaseApplied lets the log drop the applied entries from memory.
-func (l *Log) ReleaseApplied() { l.entries.Release(l.applied.Index) }
+// ReleaseApplied lets the log drop the applied entries from memory. Unless something may point into them, that is used again.
+func (l *Log) ReleaseApplied(pointedInto bool) {
+	if pointedInto {
+		l.entries.Release(l.applied.Index)
+	} else {
+		l.host.LogBatch().Reuse(l.entries, l.applied.Index)
+	}
+}
 
 // Backlog counts the entries in the log after that one.
 func (l *Log) Backlog() uint64 { return l.lastIndex() - min(l.applied.Index, l.lastIndex()) }
@@ -62,12 +69,12 @@ func (l *Log) After(at rangestate.Position) (Entry, bool) {
 	return newEntry(at, l.read(make([][]byte, 0, 1), at.Index, at.Index+1, 0)[0], nil), true
 }
 
-// Unapplied returns the rest of the log, committed or not, up to any entry that cannot be decoded.
+// Unapplied returns a copy of the rest of the log, committed or not, up to any entry that cannot be decoded.
 func (l *Log) Unapplied() (entries []Entry, err error) {
 	err = l.visitUnapplied(func(at rangestate.Position, entry []byte) bool {
 		change, undecodable := ChangeIn(entry)
 		if undecodable == nil {
-			entries = append(entries, newEntry(at, entry, change))
+			entries = append(entries, newEntry(at, bytes.Clone(entry), change))
 		}
 		return undecodable == nil
 	})

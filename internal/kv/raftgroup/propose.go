@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -30,8 +31,14 @@ func (g *Group) Advance() {
 
 // ProposeWrites appends an entry, if the replica leads and has room for it.
 func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	return g.propose(wire.EncodeChecked(writesTag, writes))
+	encoded := encodings.Get().(*[]byte)
+	defer encodings.Put(encoded)
+	*encoded = wire.EncodeCheckedIn(*encoded, writesTag, writes)
+	return g.propose(*encoded)
 }
+
+// encodings has memory for an entry until the log has copied it.
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
 // ProposeChange is ProposeWrites for a change. A change of members must be one that the
 // applied state Allows. It is refused until any other is applied, and an entry of this term too,

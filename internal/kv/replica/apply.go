@@ -70,6 +70,7 @@ func (r *Replica) writesOf(e raftgroup.Entry) (*wire.Writes, error) {
 		return writes, nil
 	}
 	writes, err := r.machine.Decode(r.host.Scratch(), e.Writes)
+	r.pointsIntoLog = r.pointsIntoLog || e.Writes != nil && !r.host.Scratch().Plain(writes)
 	if err == nil && e.Writes != nil && !wire.Intact(e.Writes) {
 		return nil, raftgroup.ErrAltered
 	}
@@ -150,7 +151,8 @@ func (r *Replica) Publish() {
 func (r *Replica) afterApply(before *lifecycle.View) {
 	changed := r.changed
 	r.changed = false
-	r.raft.Log().ReleaseApplied()
+	r.raft.Log().ReleaseApplied(r.pointsIntoLog)
+	r.pointsIntoLog = false
 	r.checkpoint()
 	if changed {
 		r.checker.TakeDigest()

@@ -48,6 +48,8 @@ type turn struct {
 
 	// changed is set from applying a change until it is published.
 	changed bool
+	// pointsIntoLog is set from decoding an entry whose bytes the machine may keep, until the applied ones are released.
+	pointsIntoLog bool
 	// backlogged is set if applying stopped for lack of time.
 	backlogged bool
 	// checkpointing is set while it waits to hear that the engine has made more of its state durable.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -92,8 +91,9 @@ func (w *worker) flushLinks() {
 	})
 }
 
-// stepFrame takes a frame from the process that p leads to.
+// stepFrame takes a frame from the process that p leads to, and releases it. Whatever keeps an entry must copy it.
 func (w *worker) stepFrame(p *peerLinks, f *wire.Frame) {
+	defer f.Release()
 	if f.FromWorker >= uint32(len(p.byWorker)) {
 		return
 	}
@@ -104,27 +104,13 @@ func (w *worker) stepFrame(p *peerLinks, f *wire.Frame) {
 		for more && len(group) < len(room) {
 			m := &room[len(group)]
 			if more = appends.Next(m); more && w.store.workerOf(m.Range) == w {
-				group = append(group, delivery{Message: m, from: p.process, within: len(f.Appends)})
+				group = append(group, delivery{Message: m, from: p.process})
 			}
 		}
 		w.stepAll(group)
 		for _, d := range group {
-			clear(d.Entries[:cap(d.Entries)]) // or they would keep the frame
+			clear(d.Entries[:cap(d.Entries)]) // or they would keep a large frame
 		}
 		clear(group)
-	}
-}
-
-// pinnedBytes is about the most of frames that a replica's unapplied entries keep in memory, besides their own size.
-const pinnedBytes = 64 << 10
-
-// leaveFrame copies an append's entries, if they are little of a frame that is too large to wait with them.
-// An entry keeps its frame until it is applied, and only its own bytes are counted meanwhile.
-func (d *delivery) leaveFrame() {
-	if d.within == 0 || d.to == nil || (d.to.Raft().Log().Backlog()+1)*uint64(d.within) <= pinnedBytes || 2*entryBytes(d.Message) >= d.within {
-		return
-	}
-	for i, e := range d.Entries {
-		d.Entries[i] = bytes.Clone(e)
 	}
 }

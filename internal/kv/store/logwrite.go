@@ -110,6 +110,11 @@ func (w *worker) takeDurable(lw *logWrite) {
 	for _, a := range lw.appended {
 		a.Durable()
 	}
+	for _, p := range lw.promises {
+		if p.frame != nil {
+			p.frame.Release()
+		}
+	}
 	clear(lw.promises)
 	clear(lw.appended)
 	clear(lw.callbacks)

@@ -21,8 +21,6 @@ type delivery struct {
 	*wire.Message
 	frame *wire.Frame
 	from  raftgroup.Sender
-	// within is the size of the frame that a message's entries lie in, or 0.
-	within int
 	// to is filled in by the worker, and is nil if it had no such replica.
 	to *replica.Replica
 }
@@ -88,17 +86,19 @@ func (s *Store) dispatch(b *wire.Batch) {
 	}
 }
 
-// accept puts the batch's frames and messages for this worker in its inbox.
+// accept puts the batch's frames and messages for this worker in its inbox. It takes those frames out of
+// the batch, since the worker may release them while the next worker's are still being sought.
 func (w *worker) accept(b *wire.Batch) {
-	myFrame := func(f *wire.Frame) bool { return f.ToWorker == uint32(w.loop) }
+	myFrame := func(f *wire.Frame) bool { return f != nil && f.ToWorker == uint32(w.loop) }
 	mine := func(m *wire.Message) bool { return w.store.workerOf(m.Range) == w }
 	if !slices.ContainsFunc(b.Frames, myFrame) && !slices.ContainsFunc(b.Messages, mine) {
 		return
 	}
 	from := senderOf(b)
 	w.scheduler.deposit(func(in *inbox) {
-		for _, f := range b.Frames {
+		for i, f := range b.Frames {
 			if myFrame(f) && in.bytes < maxInboxBytes {
+				b.Frames[i] = nil
 				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from}), in.bytes+frameWeight(f)
 				if len(f.Appends)+len(f.Committed)+len(f.Kept) == 0 {
 					in.acks++
@@ -147,7 +147,7 @@ func (w *worker) stepAll(messages []delivery) {
 	}
 	w.store.index.addressees(messages)
 	prefetch.Each(messages, replica.PrefetchDepth, func(d *delivery, depth int) { d.to.PrefetchForAppend(depth) }, func(d *delivery) {
-		if d.leaveFrame(); d.WellFormed() {
+		if d.WellFormed() {
 			w.step(d.from, d.to, d.Message)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -22,8 +23,11 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // EncodeChecked is EncodeAfter, and adds the checksum. Writes have a field for it.
-func EncodeChecked(tag byte, m Encodable) []byte {
-	data := encode(1, m, ChecksumSize)
+func EncodeChecked(tag byte, m Encodable) []byte { return EncodeCheckedIn(nil, tag, m) }
+
+// EncodeCheckedIn is EncodeChecked in the place of an earlier result.
+func EncodeCheckedIn(memory []byte, tag byte, m Encodable) []byte {
+	data := encode(memory, 1, m, ChecksumSize)
 	data[0] = tag
 	return binary.LittleEndian.AppendUint32(append(data, checksumTag), crc32.Checksum(data[1:], castagnoli))
 }
@@ -112,4 +116,9 @@ func (d *WritesDecoder) decodeField(field protowire.Number, kind protowire.Type,
 	w := d.rooms[len(d.entry.Writes)]
 	d.entry.Writes = append(d.entry.Writes, &w.Write)
 	return w.Decode(body)
+}
+
+// Plain reports whether writes are the last that were decoded, and all of a kind that could lie in an arena. A store keeps no bytes of those.
+func (d *WritesDecoder) Plain(writes *Writes) bool {
+	return writes == &d.entry && !slices.ContainsFunc(d.rooms[:len(d.entry.Writes)], func(w *arena.Write) bool { return !w.Plain() })
 }

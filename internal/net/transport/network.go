@@ -21,7 +21,7 @@ type Network struct {
 // Store is what a Network serves.
 type Store interface {
 	Judge
-	// Receive may keep the messages within the batch. The batch, its lists and its ReadIndexRequest are used again.
+	// Receive may keep the messages and frames within the batch. The batch, its lists and its ReadIndexRequest are used again.
 	Receive(*wire.Batch)
 }
 
@@ -35,7 +35,7 @@ var arrivals = sync.Pool{New: func() any { return new(arrival) }}
 
 func (a *arrival) decode(frame []byte) error {
 	a.batch.ReadIndexRequest = &a.question
-	err := a.batch.UnmarshalVT(frame)
+	err := a.batch.Decode(frame)
 	if len(a.question.Claims) == 0 {
 		a.batch.ReadIndexRequest = nil
 	}

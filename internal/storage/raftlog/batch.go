@@ -15,6 +15,7 @@ type Batch struct {
 	log     *Log
 	records []byte
 	ranges  []*Range
+	buffers buffers
 }
 
 // NewBatch returns an empty Batch.
@@ -69,8 +70,8 @@ func (b *Batch) SetMeta(r *Range, m Meta) {
 }
 
 // Append adds entries of one term from an index on, which must be from FirstIndex to
-// LastIndex+1. They replace any that the log has from there. It keeps the entries' bytes,
-// but not the slice, until they are released.
+// LastIndex+1. They replace any that the log has from there. It keeps copies of them
+// in memory until they are released.
 func (b *Batch) Append(r *Range, first, term uint64, entries ...[]byte) {
 	if first < r.FirstIndex() || first > r.LastIndex()+1 {
 		panic(fmt.Sprintf("raftlog: range %d appends entry %d to %d..%d", r.id, first, r.FirstIndex(), r.LastIndex()))
@@ -86,7 +87,7 @@ func (b *Batch) Append(r *Range, first, term uint64, entries ...[]byte) {
 		b.records = appendEntry(b.records, e)
 		s := newSlot(uint64(at), b.records[at:])
 		r.push(term, s)
-		r.keep(e)
+		r.keep(b.buffers.copyOf(e))
 		cost, size = cost+s.cost(), size+int64(len(e))
 	}
 	r.unplaced += len(entries)

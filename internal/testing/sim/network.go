@@ -269,7 +269,7 @@ func (c *Cluster) deliver(from, to *Node, sender *process, data []byte, newest b
 	}
 	p.offer(otherWork, func() {
 		b := &wire.Batch{}
-		if err := b.UnmarshalVT(data); err != nil {
+		if err := b.Decode(data); err != nil {
 			c.Failf("decoding a batch: %w", err)
 			return
 		}

@@ -74,6 +74,9 @@ func (m *Machine) Decode(s *Scratch, encoded []byte) (*wire.Writes, error) {
 	return writes, nil
 }
 
+// Plain reports whether writes are what Decode last returned, and a machine would keep none of their bytes.
+func (s *Scratch) Plain(writes *wire.Writes) bool { return s.decoder.Plain(writes) }
+
 // Apply puts the next entry in the batch. A split and a Commit are for Split and Merge instead.
 // After an error the batch and the machine must be dropped.
 func (m *Machine) Apply(b *mvcc.Batch, s *Scratch, e *Entry) (Result, error) {
