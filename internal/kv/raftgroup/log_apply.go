@@ -37,7 +37,9 @@ func (l *Log) take(e Entry) {
 	l.applied, l.takenBytes = e.Position, l.takenBytes+1+e.size
 	l.markApplied()
 	if e.Change != nil {
-		l.changes = l.changes[1:]
+		if l.changes = l.changes[1:]; len(l.changes) == 0 {
+			l.changes = nil // or its memory would keep the changes
+		}
 	}
 }
 

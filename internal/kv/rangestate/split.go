@@ -41,7 +41,7 @@ func (s State) split(c *wire.Change, at Position) State {
 // of incarnations hold for it too: no earlier incarnation can have seen the split (R19).
 func (s State) RightHalf() State {
 	right := s.Splits[len(s.Splits)-1].Right
-	return State{&wire.RangeState{Range: right, Parent: s.Range.Id, Restoration: s.Restoration, RequestMarks: s.RequestMarks, Incarnations: s.Incarnations, Legacy: s.Legacy}}
+	return Pack(&wire.RangeState{Range: right, Parent: s.Range.Id, Restoration: s.Restoration, RequestMarks: s.RequestMarks, Incarnations: s.Incarnations, Legacy: s.Legacy})
 }
 
 func (s State) advanceSplit(c *wire.Change) State {

@@ -117,7 +117,7 @@ func (s State) updateSystem(u *seampb.SystemUpdate) State {
 }
 
 // edit returns a copy that the caller may change.
-func (s State) edit() State { return State{s.CloneVT()} }
+func (s State) edit() State { return Pack(s.CloneVT()) }
 
 // nextGeneration is edit for a change to the descriptor (R6), which comes to name the
 // entry that made it. Whoever holds that entry can thus tell that it is committed.

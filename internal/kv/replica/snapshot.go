@@ -89,7 +89,7 @@ func (r *Replica) BeginSnapshot(h *wire.SnapshotHeader, attachment apply.Attachm
 	data.Locks = data.Locks.Arrived(r.host.Now())
 	r.checker.Refill(h.Sources)
 	r.beginInstall(&records, installation{
-		state: rangestate.State{RangeState: h.RangeState}, data: data,
+		state: rangestate.Pack(h.RangeState), data: data,
 		at: rangestate.Position{Index: h.Progress.Index, Term: h.Progress.Term}, leaderTerm: h.Term,
 	})
 	return records

@@ -137,7 +137,7 @@ func LoadStates(engine *mvcc.Engine) (states []rangestate.State, err error) {
 		if state.UnmarshalVT(value) != nil || state.Range == nil {
 			return fmt.Errorf("%w: a range's state", ErrUndecodable)
 		}
-		states = append(states, rangestate.State{RangeState: state})
+		states = append(states, rangestate.Pack(state))
 		return nil
 	})
 	return states, err

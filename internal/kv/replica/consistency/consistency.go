@@ -79,8 +79,13 @@ type replica struct {
 
 // New returns the two parts for a replica.
 func New(c Config) (*Checker, *Handover) {
-	checker := &Checker{replica: replica{c.Env, c.Host, c.Group, c.Owner, c.Gate, c.Machine, c.RangeID}, keeper: c.Keeper}
-	return checker, &Handover{replica: &checker.replica, checker: checker}
+	both := new(struct { // one object for the collector
+		Checker
+		Handover
+	})
+	both.Checker.replica, both.keeper = replica{c.Env, c.Host, c.Group, c.Owner, c.Gate, c.Machine, c.RangeID}, c.Keeper
+	both.Handover.replica, both.checker = &both.Checker.replica, &both.Checker
+	return &both.Checker, &both.Handover
 }
 
 // tell sends a control message to a store's replica of a range.
