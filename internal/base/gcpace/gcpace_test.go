@@ -17,18 +17,23 @@ func TestCollectsBeforeTheRuntimeWouldAndThenRestoresItsGoal(t *testing.T) {
 	}
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
+	const most = 32 << 20
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		Run(ctx, 32<<20)
+		Run(ctx, most)
 	}()
-	forced := []metrics.Sample{{Name: "/gc/cycles/forced:gc-cycles"}}
-	for metrics.Read(forced); forced[0].Value.Uint64() == 0; metrics.Read(forced) {
+	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	for before, early := readHeap(), false; !early; {
 		if ctx.Err() != nil {
 			t.Fatal("it never collected")
 		}
 		sink = make([]byte, 100<<10)
 		time.Sleep(10 * time.Millisecond)
+		after := readHeap()
+		metrics.Read(goal)
+		early = after.cycles > before.cycles && before.garbage > 4<<20 && before.garbage < most && goal[0].Value.Uint64() > most
+		before = after
 	}
 	stop()
 	<-done
