@@ -108,13 +108,13 @@ func (s seam) drain(ctx context.Context, n *node, _ []*node) error {
 }
 
 func (s seam) undrain(ctx context.Context, n *node) error {
-	return eventually(ctx, func() error {
+	if err := eventually(ctx, func() error {
 		_, err := s.run(ctx, n.addr, "node", "drain", "--cancel")
-		if err == nil {
-			_, err = fetch(ctx, n.tls, n.otherAddr, "/readyz", "")
-		}
 		return err
-	})
+	}); err != nil {
+		return err
+	}
+	return await(ctx, n.tls, n.otherAddr, "/readyz")
 }
 
 func (s seam) check(ctx context.Context, all []*node) error {
