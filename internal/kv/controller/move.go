@@ -34,7 +34,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 	desc, now := ctl.desc(), ctl.clock.Now()
 	facts := placement.Range{
 		ID: ctl.desc().Id, Leader: ctl.env.Store, Load: ctl.meter.Load(), Failed: ctl.moves.failed,
-		Replicas: desc.Wanted(), LeaderZone: desc.LeaderZone,
+		Replicas: desc.Wanted(), LeaderZone: desc.LeaderZone, Members: make([]placement.Member, 0, len(desc.Members)),
 		Left:       boundFor(ctl.env.Directory.Before(desc.Start).GetRange()),
 		Newborn:    now < ctl.meter.splitAt+3*reconcileInterval/2,
 		Settled:    ctl.state().Steady() && ctl.engagedTo() == 0 && now >= ctl.moves.settledAt,

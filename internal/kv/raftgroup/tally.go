@@ -197,7 +197,8 @@ func (t *Tally) goneMembers() quorum.Set {
 }
 
 // reachable returns a word for each member whose store answers.
-func (t *Tally) reachable() (words []quorum.Word) {
+func (t *Tally) reachable() []quorum.Word {
+	words := make([]quorum.Word, 0, len(t.config.members.Members))
 	for _, m := range t.config.members.Members {
 		words = append(words, quorum.Word{Replica: m.Replica, Incarnation: t.env.Peers.Incarnation(m.Store)})
 	}

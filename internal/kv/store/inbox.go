@@ -36,6 +36,9 @@ type visit struct {
 // visit has the worker of each of some replicas call do, in no hurry.
 func (s *Store) visit(replicas []*replica.Replica, do func(*replica.Replica)) {
 	visits := make([][]visit, len(s.workers))
+	for loop := range visits {
+		visits[loop] = make([]visit, 0, len(replicas)/len(visits)*9/8)
+	}
 	for _, r := range replicas {
 		loop := s.workerOf(r.RangeID()).loop
 		visits[loop] = append(visits[loop], visit{r, do})

@@ -129,7 +129,7 @@ func (e *Engine) packDue() ([]trackMark, error) {
 	w.mu.Lock()
 	w.undefer(w.filling(), &w.untracked)
 	due, marks, layers := w.due, w.dueMarks, make([]buffer.Cursor, len(*w.list.Load()))
-	w.due, w.dueMarks, w.dueBytes = nil, nil, 0
+	w.due, w.dueMarks, w.dueBytes = make([]position, 0, len(due)), make([]trackMark, 0, len(marks)), 0
 	w.pinEach(layers, nil)
 	w.mu.Unlock()
 	defer unpinAll(layers)
