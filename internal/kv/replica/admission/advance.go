@@ -38,10 +38,6 @@ func (q *Queue) handleFollowerRead(c Call) {
 		q.passLocks(c, now)
 		return
 	}
-	if !q.raft.Leads() && !q.raft.CanApply() && q.env.Peers.Lagging(q.env.Store) { // another replica will be quicker, and the leader is spared a question
-		q.refuse(c, seampb.Error_UNAVAILABLE, "this node is catching up")
-		return
-	}
 	need := read.Timestamp
 	if read.Mode == seampb.Read_RECENT || need <= q.machine.Data.Closed && q.mayMissRestore(q.gate.View(), read) {
 		if !sure {
