@@ -119,6 +119,7 @@ func TestEntriesThatWaitKeepLittleOfTheirFrames(t *testing.T) {
 			c.run(time.Millisecond)
 		}
 		runtime.GC()
+		runtime.GC() // which empties the pool of free frames
 		kept := len(slices.DeleteFunc(sent, func(p weak.Pointer[byte]) bool { return p.Value() == nil }))
 		if logged := c.info(s, 1).LastIndex - last; logged != frames || kept*others > allowed {
 			t.Errorf("%d entries, which count as %d bytes, keep %d frames of %d", logged, s.env.Log.Unreleased(), kept, others)
