@@ -74,7 +74,7 @@ func (k *call) choose(turn int) (chosen, next choice) {
 			}
 		case !m.Learner && s.node.usable() && !k.target.from.excepts(m.Store):
 			choices = append(choices, choice{store: s, id: m.Store})
-			if latency := s.node.latency.get(); latency != 0 && (best == 0 || latency < best) {
+			if latency := s.node.latency.get(); latency != 0 && (best == 0 || latency < best) && !s.node.slow.Load() {
 				best = latency
 			}
 		}
