@@ -26,7 +26,7 @@ const (
 	// The last store that is fit is therefore given only the leaders of one whose waits are longer than a queue can explain.
 	longestQueue = 500 * time.Millisecond
 	// A store that is catching up looks quick, because it leads nothing. It relieves only a leader that waits so much longer.
-	needsRelief = 50 * time.Millisecond
+	needsRelief = 2 * time.Millisecond
 )
 
 // cold ranges make no difference to their stores' load.
