@@ -13,6 +13,9 @@ const (
 	// A worker that rests gives one leader up to so many turns in a row. A follower that has caught up
 	// needs no more reads, so they all get there although fewer entries are read than written.
 	maxReplayTurns = 64
+	// However much it rests, it reads so many for each call that it takes. A follower that gained more slowly
+	// would be behind for many times its absence, and its leaders overworked for as long.
+	replayedPerCall, mostEarned = 2, 8 * maxReplayed
 	// hurryFor outlasts the time between two calls of HurryReplay.
 	hurryFor = 300 * time.Millisecond
 )
@@ -26,8 +29,10 @@ type replays struct {
 	// The round that began at grantedAt was granted so many entries, and has the allowance left.
 	granted, allowance int
 	grantedAt          time.Duration
-	restUntil          time.Duration
-	hurryUntil         time.Duration
+	// earned is what calls have added to the next grant.
+	earned     int
+	restUntil  time.Duration
+	hurryUntil time.Duration
 }
 
 func (w *worker) ReplayAllowance() *int { return &w.replays.allowance }
@@ -35,6 +40,12 @@ func (w *worker) ReplayAllowance() *int { return &w.replays.allowance }
 func (w *worker) AwaitReplay(g *raftgroup.Replicator) { w.replays.line = append(w.replays.line, g) }
 
 func (w *worker) HurryReplay() { w.replays.restUntil, w.replays.hurryUntil = 0, w.now+hurryFor }
+
+func (r *replays) noteCalls(calls int) {
+	if r.earned += replayedPerCall * calls; len(r.line) == 0 {
+		r.earned = 0
+	}
+}
 
 // resume gives a round's allowance to those who have waited for it first.
 func (r *replays) resume(now, pressure time.Duration) {
@@ -44,10 +55,11 @@ func (r *replays) resume(now, pressure time.Duration) {
 	if worked := time.Duration(r.granted-r.allowance) * replayCost; worked > 0 {
 		r.restUntil = r.grantedAt + replayPace.rest(worked, pressure)
 	}
-	if r.granted, r.allowance = 0, 0; now < r.restUntil {
+	if r.granted, r.allowance = 0, 0; now < r.restUntil && r.earned < maxReplayed {
 		return
 	}
-	r.granted, r.allowance, r.grantedAt = maxReplayed, maxReplayed, now
+	r.granted, r.earned = max(maxReplayed, min(r.earned, mostEarned)), 0
+	r.allowance, r.grantedAt = r.granted, now
 	for ; len(r.line) > 0 && r.allowance > 0; r.allowance-- {
 		waiting := len(r.line)
 		r.line[0].ResumeReplay()

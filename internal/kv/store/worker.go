@@ -150,6 +150,7 @@ func (w *worker) takeInputs() time.Duration {
 	w.turns.add(w.now, in.limited)
 	in.calls = w.turns.take(w.now, in.calls)
 	w.scheduler.noteCalls(in.calls, w.now)
+	w.replays.noteCalls(len(in.calls))
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
 	var due [maxTimers]timer
 	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
