@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"github.com/seamkv/seam/internal/base/probe"
 )
 
 // The gains mean what they do in balance.go.
@@ -85,6 +87,9 @@ func (p *plan) fit(s *store) bool {
 // waits for give way to that leader's requests, so otherwise neither would recover (journal/decisions/coming-back.md).
 func (p *plan) quickerThanLeader(m Member) bool {
 	own, _ := p.member(p.leader)
+	if probe.On(2) {
+		return m.Wait > 0 && m.Wait+50*time.Millisecond < own.Wait
+	}
 	return m.Wait > 0 && m.Wait+needsRelief < own.Wait
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 )
 
@@ -42,7 +43,7 @@ func (w *worker) AwaitReplay(g *raftgroup.Replicator) { w.replays.line = append(
 func (w *worker) HurryReplay() { w.replays.restUntil, w.replays.hurryUntil = 0, w.now+hurryFor }
 
 func (r *replays) noteCalls(calls int) {
-	if r.earned += replayedPerCall * calls; len(r.line) == 0 {
+	if r.earned += replayedPerCall * calls; len(r.line) == 0 || probe.On(1) {
 		r.earned = 0
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/arena"
@@ -53,6 +54,7 @@ func (in *intake) run(conn batches) error {
 			return err
 		}
 		in.split = false
+		probe.GiveWay()
 		err := conn.next(in)
 		for err == nil && conn.waiting() {
 			err = conn.next(in)
