@@ -6,6 +6,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/probe"
 )
 
 var (
@@ -74,7 +75,7 @@ func (k *call) choose(turn int) (chosen, next choice) {
 			}
 		case !m.Learner && s.node.usable() && !k.target.from.excepts(m.Store):
 			choices = append(choices, choice{store: s, id: m.Store})
-			if latency := s.node.latency.get(); latency != 0 && (best == 0 || latency < best) && !s.node.slow.Load() {
+			if latency := s.node.latency.get(); latency != 0 && (best == 0 || latency < best) && (!s.node.slow.Load() || probe.On(6)) {
 				best = latency
 			}
 		}

@@ -10,12 +10,12 @@ top() { go tool pprof -top -nodecount=$1 "${@:2}" 2>/dev/null | awk 'NR<=8 && /t
 	sleep 20; curl -s "$P/trace?seconds=1" >/tmp/trace
 	sleep 50; curl -s "$P/heap" >/tmp/a1
 ) &
-FIRST=42s GRACE=${GRACE:-12} LIMIT=430 LINES_KEPT=34 scripts/stages/run.sh 225 '-trials 3 -until 39 -masks 8,24,9 -plan "41:0 71:6 101:2 131:4 161:0 191:6" -phases "60-71 104-108"' full --port 20000 \
+FIRST=42s GRACE=${GRACE:-12} LIMIT=430 LINES_KEPT=34 scripts/stages/run.sh 225 '-trials 3 -until 39 -masks 8,24,9 -plan "41:0 71:70 101:2 131:6 161:0 191:70" -phases "60-71 104-108"' full --port 20000 \
 	--accounts ${ACCOUNTS:-8000000} --faults pause,pause,pause,pause,restart,restart --fault-every 30s --fault-for 5s --timeline 15s -- --settle 8s
-for kind in sync sched syscall; do
+for kind in sched syscall sync; do
 	echo $kind
 	go tool trace -pprof=$kind /tmp/trace >/tmp/$kind 2>/dev/null
-	top 14 -hide='^runtime|^sync|^syscall|^internal/|^os\.' /tmp/$kind
+	[ $kind = sync ] || top 14 -hide='^runtime|^sync|^syscall|^internal/|^os\.' /tmp/$kind
 done
 echo workers wait for; top 10 -focus=worker..round -hide='^runtime|^sync|^syscall|^internal/|^os\.' /tmp/sync
 top 22 -sample_index=alloc_space -base /tmp/a0 /tmp/a1
