@@ -11,6 +11,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/client/retry"
 )
 
@@ -270,6 +271,11 @@ func (k *call) finish(resp *seampb.Response, err error) {
 			recycleResponse(resp)
 		}
 		resp = nil
+	}
+	if result.Tag = k.req.Tag; probe.Sampled(k.req.Tag) {
+		d := probe.Now() - int64(k.c.mono())
+		probe.Add(probe.Began, k.req.Tag, int64(k.began)+d, 0, 0)
+		probe.Add(probe.Sent, k.req.Tag, int64(k.sent)+d, 0, 0)
 	}
 	done := k.done
 	if done == nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/net/frame"
 )
 
@@ -72,6 +73,7 @@ type outbox struct {
 
 func newConn(n *node) *conn {
 	cn := &conn{n: n, opened: make(chan struct{}), work: make(chan struct{}, 1)}
+	cn.tag = uint64(probe.Now()) & (1<<18 - 1) << 27
 	cn.ctx, cn.cancel = context.WithCancelCause(n.c.lifetime)
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
@@ -278,6 +280,7 @@ func (cn *conn) read() error {
 		cn.mu.Lock()
 		cn.heard(batch)
 		for _, resp := range batch.Responses {
+			probe.At(probe.Received, resp.Tag, 0)
 			k := cn.pending.take(resp.Tag)
 			if calls = append(calls, k); k != nil {
 				prefetch.Value(&k.mu)

@@ -25,6 +25,7 @@ func itemOf(key []byte, item *seampb.Item) Item {
 // Result is the answer to an operation on one key. It is also filled in when
 // the error is [ErrConditionFailed].
 type Result struct {
+	Tag uint64
 	// Timestamp is when the write committed, or the moment that the read saw.
 	Timestamp int64
 	// Item is what a read found, or what the key held before a write, if Found.

@@ -71,6 +71,7 @@ func (b *batches) Send(req *Request, done func(Result)) {
 
 func (req *Request) translate(r client.Result, err error) {
 	prefetch.Value(req)
+	req.tag = r.Tag
 	res := Result{Timestamp: r.Timestamp, Total: r.Total, Item: Item{Value: r.Value, Modified: r.Modified}, Source: Leader}
 	if r.ByFollower {
 		res.Source = Follower

@@ -14,6 +14,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/base/sleep"
 )
 
@@ -51,7 +52,9 @@ func Run(ctx context.Context, most uint64) {
 		nextSecond := heap.allocated - lastAllocated
 		lastAllocated = heap.allocated
 		if heap.garbage >= heap.live && (heap.garbage+nextSecond > most || time.Now().After(due)) {
+			t := probe.Now()
 			runtime.GC()
+			probe.Span(probe.Collect, t, 0, int32(readHeap().live>>20))
 			due = nextDue()
 		} else if used := heap.live + heap.garbage; nextSecond >= busyBytes {
 			huge.prefault(used, used+min(2*nextSecond, most/8))

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"fmt"
 	"slices"
+
+	"github.com/seamkv/seam/internal/base/probe"
 )
 
 const (
@@ -120,6 +122,7 @@ func (l *Log) flushOnce() error {
 		offset := s.offset(f.position)
 		f.bytes = padToPage(f.bytes, offset)
 		var err error
+		t0 := probe.Now()
 		if copied {
 			err = s.writeTwice(f.bytes, offset, l.copier.lay(s, unpadded, sequence, &l.mark.tail), sequence)
 		} else if err = s.write(f.bytes, offset); err == nil {
@@ -129,6 +132,11 @@ func (l *Log) flushOnce() error {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
 			return l.failure
 		}
+		twice := 1
+		if copied {
+			twice = 0
+		}
+		probe.Span(probe.Sync, t0, twice, int32(len(f.bytes)))
 		l.sequence.Store(sequence)
 		if l.opts.Synced != nil {
 			l.opts.Synced(sequence)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/arena"
 )
 
@@ -75,6 +76,7 @@ func (c *Call) unlimited() bool {
 // After an error the arena is not released, since the log or a fetch may still have the request.
 func (c Call) Respond(response *seampb.Response) {
 	response.Tag, response.Replayed = c.Request.Tag, response.Replayed && c.Request.Actor != nil // only the audit trail may tell a repeat
+	probe.At(probe.Answered, response.Tag, 0)
 	done := c.Arena != nil && response.Error == nil
 	if c.To.Respond(response); done {
 		c.Arena.Release()

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/arena"
 )
 
@@ -38,6 +39,9 @@ func (r *Replies) Add(c Call, response *seampb.Response) {
 func (r *Replies) Send() {
 	if r.to == nil {
 		return
+	}
+	for _, response := range r.responses {
+		probe.At(probe.Answered, response.Tag, 0)
 	}
 	r.to.RespondAll(r.responses)
 	for _, arena := range r.arenas {
