@@ -5,7 +5,7 @@
 ## The method
 
 Three nodes of 8 cores and 7 GiB shared one disk on a virtual machine of 32 cores. They served 550,000 ops/s in 8,000 ranges, with archival. Latencies are in ms. No answer was wrong, and no request failed.
-A trial build timed one request in 32 at each stage, in all four processes, and every round, sync and collection. It is the commit "trial: record the stages of requests, rounds and syncs", with `scripts/stages`, on the branches `trial-stages-first` and `trial-stages`.
+A trial build timed one request in 32 at each stage, in all four processes, and every round, sync and collection. It is the commit "trial: record the stages of requests, rounds and syncs", with `scripts/stages`, which is in the history twice and was never part of the product.
 
 | | accounts | seconds | faults | the processors waited for the host, s | stolen during the traffic |
 | --- | --- | --- | --- | --- | --- |
