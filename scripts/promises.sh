@@ -75,7 +75,7 @@ feeds() {
 	for name in feed feed-copy etcd-watch archive backup-partial standby standby-place-lost; do play "$name" scenario "$name"; done
 }
 
-# No other lane meets add locks, which are off by default.
+# By default add locks begin only under load, which no other lane is sure to reach.
 spreads() {
 	local always=(--set txn.spread-from=1)
 	for name in bank-spread bank-load-spread; do play "$name" scenario "$name"; done
