@@ -2044,7 +2044,7 @@ A leader now tells the simulator the descriptor and the store of each early drop
 
 ## Expiry goes by marks
 
-Their author changed these with the rule (R72). No second reader has judged them yet.
+Their author changed these with the rule (R72). [The verdicts](#verdicts-from-expiry-to-the-first-log-files) are below.
 
 | test | change |
 | --- | --- |
@@ -2068,7 +2068,7 @@ The two tests are **as strict**. The archive's keeps both of its demands in each
 
 ## Tickets
 
-No second reader has judged these yet. [Adds are now dated in order](../decisions/tickets.md), so both loosenings of the oracle for add locks are undone. No limit or seed changed.
+[The verdicts](#verdicts-from-expiry-to-the-first-log-files) are below. [Adds are now dated in order](../decisions/tickets.md), so both loosenings of the oracle for add locks are undone. No limit or seed changed.
 
 | test | what changed | why |
 | --- | --- | --- |
@@ -2081,7 +2081,7 @@ No second reader has judged these yet. [Adds are now dated in order](../decision
 
 ## With runs
 
-These have not been read by a second reader.
+[The verdicts](#verdicts-from-expiry-to-the-first-log-files) are below.
 
 | change | why |
 | --- | --- |
@@ -2090,7 +2090,7 @@ These have not been read by a second reader.
 
 ## The standby, and half of the keepers
 
-Nobody else has checked these yet.
+[The verdicts](#verdicts-from-expiry-to-the-first-log-files) are below.
 
 | test | change | why |
 | --- | --- | --- |
@@ -2104,7 +2104,7 @@ Nobody else has checked these yet.
 
 ## With entries that are used again
 
-No second reader has seen these yet.
+[The verdicts](#verdicts-from-expiry-to-the-first-log-files) are below.
 
 | test | change | why |
 | --- | --- | --- |
@@ -2113,7 +2113,7 @@ No second reader has seen these yet.
 
 ## With tickets that count deadlines
 
-No second reader has seen this yet.
+[The verdicts](#verdicts-from-expiry-to-the-first-log-files) are below.
 
 | test | change | why |
 | --- | --- | --- |
@@ -2126,3 +2126,37 @@ No second reader has seen this yet.
 | `TestFailedWritesOfCopiesThatCannotBeReadBackCostNoStore` | It writes 2.5 MiB before it arms the first disk. Its fault, its waits and its checks are the same. | Its fault needs a frame with a copy. A new store makes its first two log files before it has version 4, so it takes two syncs for its first 2 MiB. With the race detector on crowded cores, the test's own puts did not fill them in 30 s, and the fault never struck: 5 of 10 processes failed, and then 0 of 20 runs. |
 
 Short tests of real nodes therefore spend little time on the path with one sync. A log could rename its older spares as soon as it may copy. That was not tried.
+
+## Verdicts, from expiry to the first log files
+
+A second reader, which wrote none of these changes, read every change since 9140bf3d to an existing test, oracle, model or mutant. It found no hidden failure. Five had become weaker:
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `TestDiskSpaceReturnsOnAnIdleEngine` | Its slack went from 4 to 8 KiB in all three cases, and that was not listed. | Two have 4 KiB again. **"deleted" is still weaker**, at 6 KiB, since it leaves 5,836 bytes. With four times the keys it leaves 3,500, so what is left does not grow with the data. |
+| `TestImportKeepsItsValuesApartWithinItsRoom` | Its small values went from 164 to 512 bytes, so those that now stay in tables were not held to the room. That was not listed. | It has both sizes. |
+| `TestKeysExpireAndNeverEarly` | The same writes were spread over five times as long, so fewer met a deletion. | It has five times the writers, and passed 20 runs on crowded cores. |
+| The standby's storm | It deleted its own puts unseen. One that had applied while the cluster was closed, with its answer refused or lost, went unnoticed. | Each must have been created after the first request to open. Answers during the opening itself are still not judged. |
+| `TestNothingExpiresWhenASlowClockIsOutvoted` | Its last part also required that an hour's life ends within minutes of the hour, beside an outvoted clock. | **Still weaker.** The storms hold the marks to "never early", but set no limit on lateness beside a wrong clock. |
+
+The others:
+
+| test | verdict |
+| --- | --- |
+| The oracle, `TestNothingGoesBeneathAnAddThatHasCommitted`, `TestAddFollowsOneThatHasCommitted` | Stricter. |
+| The client's fake node | Stricter. It leaves out a get's key, as a node does. |
+| The sweeper's two tests | As strict. `R72 expiry-by-a-leap` is caught. |
+| `knock` | As strict for restores, whose flag is never cleared. |
+| The standby's storm on one node | It ends its faults after a minute, as its commands' loop does. The final comparison is the same. |
+| The backups' band | Stricter. The standby comes after all the old draws. |
+| The farewells' band | As strict. Its stories changed with the protocol, and its checks did not. |
+| The farewells' model | Stricter. The limit that went is now a required property, and each of the three new rules must be caught. |
+| `TestDebitThatDoesNotFitIsJudgedOnTheExactBalance` | As strict about what is promised. It allows either order of two concurrent debits, and one balance for each. `R61 fits` is caught. |
+| The dying coordinators' 11 writes | As strict. The old points of death remain, with two more. |
+| `cutUnderAClear` | As strict. It still requires the cut. |
+| `TestInstallFreesTheValuesThatItReplaces` | As strict. Its values went from 500 to 520 bytes, since below 512 a run has no value file to free. |
+| The size from which the simulator's values lie apart | It covers more layouts, and the old one in half of the starts. |
+| `TestEntriesThatWaitKeepLittleOfTheirFrames` | As strict. Its mutant is caught, with 200 frames kept. |
+| `TestCollectsBeforeTheRuntimeWouldAndThenRestoresItsGoal` | As strict. With the pacer's collection taken out, it fails with "it never collected". |
+| `TestFailedWritesOfCopiesThatCannotBeReadBackCostNoStore` | As strict. The new writes only let its fault strike. |
+| The mutants | Two went with their guards, and one was renamed. Nine were run and caught, among them the three that name a new test. The other rewritten ones were only read. |

@@ -59,7 +59,7 @@ func markedCopy(closed, freshUntil int64) *system.Copy {
 
 // Keys are written again at about the moment when they are due, and a node dies meanwhile.
 func TestKeysExpireAndNeverEarly(t *testing.T) {
-	const many, busy = 3000, 50
+	const many, busy = 3000, 250
 	cluster, c := start(t, testcluster.Config{})
 	cluster.WaitHealthy()
 	ctx, began, txn := t.Context(), c.Now(), client.NewTxn().Put([]byte("s"), nil).Put([]byte("s0"), nil)

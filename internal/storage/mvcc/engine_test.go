@@ -202,16 +202,17 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 	for name, c := range map[string]struct {
 		remove   func(t *testing.T, e *Engine)
 		leftKeys int64
+		slack    int64
 	}{
-		"overwritten": {func(t *testing.T, e *Engine) { collect(t, e, everything, Tombstones{}, sweep) }, n},
+		"overwritten": {func(t *testing.T, e *Engine) { collect(t, e, everything, Tombstones{}, sweep) }, n, 4096},
 		"deleted": {func(t *testing.T, e *Engine) {
 			collect(t, e, everything, Tombstones{}.Add(everything, 9), sweep)
-		}, 0},
+		}, 0, 6144}, // it leaves small tables of receipts, at over 1,000 bytes each
 		"cleared": {func(t *testing.T, e *Engine) {
 			b := e.NewBatch()
 			check(t, b.Clear(everything))
 			check(t, b.Commit())
-		}, 0},
+		}, 0, 4096},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -228,7 +229,7 @@ func TestDiskSpaceReturnsOnAnIdleEngine(t *testing.T) {
 			check(t, e.Reclaim(t.Context()))
 			e.Tidy()
 			e.Tidy()
-			if left := e.Metrics().TableBytes; left > c.leftKeys*150+8192 { // a table of receipts takes over 1,000
+			if left := e.Metrics().TableBytes; left > c.leftKeys*150+c.slack {
 				t.Errorf("%d keys take %d bytes", c.leftKeys, left)
 			}
 			equal(t, e.Overloaded(), false)

@@ -191,7 +191,7 @@ func receiveIn(t *testing.T, e *Engine, from *View, dir string) *Import {
 
 func TestImportKeepsItsValuesApartWithinItsRoom(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{apartInRunsFrom, 5000} {
+	for _, size := range []int{164, apartInRunsFrom, 5000} {
 		source, disk := openEngine(t, vfs.NewMem()), vfs.NewMem()
 		e := openEngine(t, disk)
 		putNoise(t, source, 2<<20/size, 1, 1, size)
@@ -211,7 +211,7 @@ func TestImportKeepsItsValuesApartWithinItsRoom(t *testing.T) {
 			}
 			i.Discard()
 			equal(t, len(must(disk.List("staging"))), 0)
-			equal(t, e.Metrics().ValueBytes > payload/2, installed)
+			equal(t, e.Metrics().ValueBytes > payload/2, installed && size >= apartInRunsFrom)
 		}
 		equal(t, must(digestOf(e)), must(digestOf(source)))
 	}

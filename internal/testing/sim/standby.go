@@ -160,6 +160,8 @@ type standbyStorm struct {
 	depth int
 	// closed is set from the first round until some range is asked to open.
 	calm, closed bool
+	// closedUntil is the time of that request.
+	closedUntil int64
 }
 
 func (s *standbyStorm) send(ctx context.Context, request *seampb.Request) (*seampb.Response, error) {
@@ -170,7 +172,9 @@ func (s *standbyStorm) send(ctx context.Context, request *seampb.Request) (*seam
 	if len(s.late) > 0 && c.chance(0.2) {
 		c.unjudged(pick(c, s.late...).CloneVT(), time.Second, nil)
 	}
-	s.closed = s.closed && request.RangeOp.GetRestore().GetPhase() != seampb.Restoration_OPEN
+	if s.closed && request.RangeOp.GetRestore().GetPhase() == seampb.Restoration_OPEN {
+		s.closed, s.closedUntil = false, c.TrueTime()
+	}
 	switch {
 	case s.calm:
 	case c.chance(0.03):
@@ -268,6 +272,10 @@ func (c *Cluster) standByInStorm(place *growingPlace) {
 		c.counts.note(rewoundStandbys)
 	}
 	for _, key := range c.config.Keys {
+		read := &seampb.Request{Read: &seampb.Read{Key: []byte(key + knocked)}}
+		if item := c.unjudged(read, progressLimit, nil).Wait().Item; item != nil && item.Created < s.closedUntil {
+			c.Failf("a put applied before %d, while the standby was closed: %v", s.closedUntil, item)
+		}
 		c.unjudged(mutate(key+knocked, &seampb.Mutation{Kind: seampb.Mutation_DELETE}), progressLimit, nil).Wait()
 	}
 	c.requireImage(place.Bucket, opened.Record.Through)
