@@ -623,3 +623,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [An import of an archive brought back a key's oldest value](archive-imported-oldest-first.md) | |
 | [After one long sync, a dead coordinator kept its locks for three times as long](dead-coordinator-after-a-long-sync.md) | |
 | [The first archival had a node rewrite its whole store](reclaim-rewrote-the-store.md) | |
+| [On crowded cores a count of every range outlasts 2 s, while status sees nothing wrong](slow-count-beside-a-calm-status.md) | |

@@ -1,0 +1,51 @@
+# On crowded cores a count of every range outlasts 2 s, while status sees nothing wrong
+
+Open. It costs time, and no answer was wrong. It is [the failure seen before](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes), now reproduced and traced.
+
+## How it showed
+
+Under the race detector, `TestProgressWhileFaultsLast` failed CI by the check that status tells the truth (P53), at a load of about 70 on 32 cores. The report names the failure when the script ends, after the delayed link.
+But its 8 s were a minute earlier: the last five of the fault that lets only gossip reach one node, and the three after its heal. The others served again within 4 s, and then replaced that node's replicas.
+Meanwhile ranges split and merged several times a second. Two of the other nodes logged that a leader "keeps callers waiting", and the third did not.
+
+## It is not new
+
+The first guess was one of the changes since `9140bf3d`: add locks by default, scans by floors, the census, or the client's ranking of nodes. So both versions played the test with a line printed for each probe,
+under the race detector, on eight cores that other tests also used. These are all the runs:
+
+| version | beside the other tests there was | probes | median | out of time | the test |
+| --- | --- | --- | --- | --- | --- |
+| `9140bf3d` | the run of the row below | 46 | 2.0 s | 33 | failed so |
+| current | the run of the row above | 42 | 2.0 s | 33 | failed so |
+| current | two builds | 40 | 1.9 s | 18 | failed so |
+| current, each request traced | a build | 42 | 1.3 s | 11 | passed |
+| `9140bf3d` | nothing more | 49 | 1.0 s | 5 | passed |
+| current | nothing more, and the machine's load was falling | 59 | 0.7 s | 1 | passed |
+
+Only the first two met the same load, and they do not differ. The failures fell in different faults, and probes also ran out of time before the first fault. So few runs cannot rule out a small slowing.
+
+## Where the time goes
+
+The probe is a snapshot count. It asks every range for a timestamp, and then counts them all at the greatest. Each pass takes as long as its slowest range. These are the traced run's requests:
+
+| request | how many | median | 90th percentile | 500 ms or more |
+| --- | --- | --- | --- | --- |
+| timestamp, of a range with balances | 339 | 113 ms | 521 ms | 35 |
+| timestamp, of receipts | 102 | 106 ms | 619 ms | 17 |
+| timestamp, of counters and journals alone | 787 | 43 ms | 156 ms | 12 |
+| timestamp, of the other ranges | 757 | 51 ms | 261 ms | 33 |
+| count | 1,804 | 57 to 85 ms, by the same kinds | 133 to 263 ms | 18 |
+
+- The slow requests are mostly for ranges that transactions use. A snapshot must wait for the locks that it finds there, since their transactions may have committed. The nodes' logs show transactions that wait for a second or more
+  behind scans and other coordinators, and the workload abandons a coordinator up to five times a second. That the requests waited for those locks is inferred from the keys: the trace was in the client.
+- A piece that has split since the client learned its route costs a look-up and another request. `walk.finishPiece` makes those for one piece after another, so each split adds 0.1 to 0.5 s on such cores.
+
+Status counts neither. A range that answers slowly is not unavailable, and a wait for a lock [must not count](bug-callers-falsify-status.md), or any client could raise the alert.
+A refusal shows for only a second, and a probe that fails asks each node only once in 2 s. So one node can miss five in a row.
+
+## What would help
+
+Nothing was changed, in the test or the system.
+
+- A walk could ask for the rest of a split piece as soon as its response comes, and not when its turn does. That changes the order and the memory accounting of every operation on a span, and was not tried.
+- Status could name a node whose goroutines wait long for a processor. The check would take that for an admission only if it called ranges unavailable, and they are not.
