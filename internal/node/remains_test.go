@@ -246,6 +246,8 @@ func TestSalvageKeepsTheWritesBehindABadPage(t *testing.T) {
 		"far behind":  {applied: func(w *wreck) { w.write(100, 140, 1, large) }},
 		"two splits":  {applied: func(w *wreck) { split(w, 2); split(w, 5) }},
 		"a merge": {applied: func(w *wreck) {
+			// The merge drops the right half's log. Its file stays while the log as a whole is mostly live.
+			w.write(100, 108, 1, large)
 			split(w, 5)
 			w.write(30, 35, 3, size)
 			_, err := w.kv.Merge(w.t.Context(), statementKey(0))

@@ -2160,3 +2160,12 @@ The others:
 | `TestCollectsBeforeTheRuntimeWouldAndThenRestoresItsGoal` | As strict. With the pacer's collection taken out, it fails with "it never collected". |
 | `TestFailedWritesOfCopiesThatCannotBeReadBackCostNoStore` | As strict. The new writes only let its fault strike. |
 | The mutants | Two went with their guards, and one was renamed. Nine were run and caught, among them the three that name a new test. The other rewritten ones were only read. |
+
+## A merge's dropped log
+
+| test | change | why |
+| --- | --- | --- |
+| `TestSalvageKeepsTheWritesBehindABadPage`, "a merge" | It writes 8 MiB more before the split. Its faults and its checks are the same. | It needs the log of a range that has been merged away, which lasts only until its file is freed. A tick of upkeep soon after a restart freed it in 6 of 48 crowded runs, and in 9 of 36 at 9140bf3d. With more live entries the file stays, and 42 of 42 passed. |
+
+In the failing runs no survivor had any entry of the right half. The salvage then could not bring the third replica through the merge, gave an older value for the key on the bad page, and marked every span as in doubt.
+That is true to its promise, but less than it could do: the key's last put was in a log that it could read. No test has that case now.
