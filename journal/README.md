@@ -190,6 +190,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [baseline](runs/baseline.md) | What did the first whole version do? Later ones are measured against it. |
 | [whole-job](runs/whole-job.md) | What did the redesigned steady path gain on the whole job, and what happened at full size? |
 | [final-figures](runs/final-figures.md) | Which runs are behind the guide to performance? |
+| [beside-0.3](runs/beside-0.3.md) | How does this release compare with 0.3, and what does a lost or restarted node cost it? |
 | [transfer-stages](runs/transfer-stages.md) | Where does the time of a transfer go, and what shortened it? |
 | [six-minutes-with-runs](runs/six-minutes-with-runs.md) | Where do the room and the engine's time go in six minutes at full size? |
 | [one-sync-and-value-files](runs/one-sync-and-value-files.md) | What did the main job and transfers measure with one sync and value files? |
