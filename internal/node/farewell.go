@@ -13,7 +13,6 @@ import (
 
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/base/version"
-	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/membership"
@@ -200,7 +199,7 @@ func (c *claimant) keepProof() {
 }
 
 // handOver moves the proof, if there is one, to a store's sync counter. Another process may use that next, so the claim keeps none.
-func (c *claimant) handOver(id uint64, counter store.SyncCounter) {
+func (c *claimant) handOver(id uint64, counter *synccounter.File) {
 	if c.claim == nil || c.handedOver || c.claim.Farewell.Store != id {
 		return
 	}

@@ -17,6 +17,6 @@ If that one is lost, it is a stranger if the cluster was signing the place's bac
 
 **Weighed, and not built.** A round that loses a race could delete its manifest. That fails on a crash, and in a bucket that allows no deletes. A restore could judge archived manifests by their names too, but a wrong guess would then refuse it in a disaster.
 
-**What is left.** A name says less than a manifest. After a stop of the job, an archived rival still passes if it was the place's very first backup, if the drill was also following to another place, or if the drill's manifest is archived too and its node has not restarted. The manual says to delete the drill's manifest.
+**What is left.** A name says less than a manifest. After a stop of the job, an archived rival still passes if it was the place's very first backup, if the drill was also following to another place, or if the drill's manifest is archived too and its node has not restarted. So does one that two of the drill's manifests follow, as [a later review](../reviews/attack-on-marks-and-keepers.md) found. The manual says to delete the drill's manifest.
 
 **The test** is `TestManifestOfARaceDoesNotVouchForItsRival`. The mutants are `race-vouches-for-an-archived-rival` and `new-job-forgets-a-race`.

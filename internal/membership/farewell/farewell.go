@@ -161,12 +161,16 @@ func Choose(drawn []*Token, c *placement.Cluster, store uint64, fellows []uint64
 type Counter interface {
 	Store(incarnation, syncs uint64)
 	Load() (incarnation, syncs uint64)
+	// Stop returns what SetStop has set since the last Store, or 0. A count alone names no stop, as another incarnation can pass through it.
+	Stop() uint64
+	SetStop(incarnation uint64)
 }
 
 // Leave makes a farewell the only proof of a stop. counter may be nil. It keeps its count, which still shows an older disk to be old.
 func Leave(disk vfs.FS, dir string, f *Farewell, counter Counter) error {
 	if counter != nil {
 		counter.Store(0, f.Syncs)
+		counter.SetStop(f.Incarnation)
 	}
 	path, body := disk.PathJoin(dir, File), wire.Encode(f)
 	return diskfile.Replace(disk, path, path+".new", append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
@@ -214,7 +218,7 @@ func NewClaim(f *Farewell, name uint64) *Claim {
 func (c *Claim) Beside(counter Counter) {
 	if c.home = false; counter != nil {
 		incarnation, syncs := counter.Load()
-		c.home = incarnation == 0 && syncs != 0 && syncs == c.Farewell.Syncs
+		c.home = incarnation == 0 && syncs != 0 && syncs == c.Farewell.Syncs && counter.Stop() == c.Farewell.Incarnation
 	}
 }
 

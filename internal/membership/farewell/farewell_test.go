@@ -12,9 +12,13 @@ import (
 	"github.com/seamkv/seam/internal/cluster/placement"
 )
 
-type counter struct{ incarnation, syncs uint64 }
+type counter struct{ incarnation, syncs, stop uint64 }
 
-func (c *counter) Store(incarnation, syncs uint64) { *c = counter{incarnation, syncs} }
+func (c *counter) Store(incarnation, syncs uint64) { *c = counter{incarnation, syncs, 0} }
+
+func (c *counter) Stop() uint64 { return c.stop }
+
+func (c *counter) SetStop(name uint64) { c.stop = name }
 
 func (c *counter) Load() (incarnation, syncs uint64) { return c.incarnation, c.syncs }
 
@@ -23,9 +27,9 @@ func threeKeepers() *Farewell {
 }
 
 func TestAStopLeavesOneProof(t *testing.T) {
-	disk, c, f := vfs.NewMem(), &counter{7, 5}, threeKeepers()
+	disk, c, f := vfs.NewMem(), &counter{7, 5, 0}, threeKeepers()
 	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
-		if *c != (counter{0, 5}) {
+		if *c != (counter{0, 5, f.Incarnation}) {
 			t.Fatalf("the disk is touched while the counter is %v", *c)
 		}
 		return nil
@@ -81,14 +85,18 @@ func TestKeepersAreInDifferentZonesAndOnOtherMachines(t *testing.T) {
 func TestHalfOfTheTokensSufficeOnlyBesideTheCounterOfTheirStop(t *testing.T) {
 	f := threeKeepers()
 	f.Tokens = append(f.Tokens, &Token{Keeper: 4})
-	c := NewClaim(f, 41)
+	c, name := NewClaim(f, 41), f.Incarnation
 	for _, token := range f.Tokens[:2] {
-		if c.Beside(&counter{0, 5}); c.Proof() != nil {
+		if c.Beside(&counter{0, 5, name}); c.Proof() != nil {
 			t.Fatal("fewer than half suffice")
 		}
 		c.Hear(token, &TakeResponse{Keeper: token.Keeper, GrantedTo: 41})
 	}
-	for beside, want := range map[Counter]bool{&counter{0, 5}: true, &counter{0, 6}: false, &counter{7, 5}: false, &counter{}: false, nil: false} {
+	for beside, want := range map[Counter]bool{
+		&counter{0, 5, name}: true, &counter{0, 6, name}: false, &counter{7, 5, name}: false, &counter{}: false, nil: false,
+		&counter{0, 5, 0}: false, // a start was killed as it changed the incarnation
+		&counter{0, 5, 8}: false, // an older image stopped at the same count
+	} {
 		if c.Beside(beside); (c.Proof() != nil) != want || c.ProofAnywhere() != nil {
 			t.Errorf("beside %v the proof is %v", beside, c.Proof())
 		}

@@ -11,6 +11,7 @@
 package synccounter
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,18 +32,21 @@ type page struct {
 	boot [40]byte
 	// file is the file's own identity, so that a copy of it proves nothing of a copy of the disk.
 	file fileID
-	// peak comes last, since a file from before it was kept ends here.
+	// A file from before peak was kept ends here.
 	peak atomic.Uint64
+	// stop lies past the file's end, and reads as 0, until SetStop. Release 0.3 would blank a longer file.
+	stop atomic.Uint64
 }
 
 type fileID struct{ device, inode uint64 }
 
 const (
-	format     = 0x5345414d_00000002 // "SEAM", version 2
-	pageBytes  = int(unsafe.Sizeof(page{}))
-	peakOffset = int64(unsafe.Offsetof(page{}.peak))
-	namePrefix = "seam-witness-"
-	bootIDPath = "/proc/sys/kernel/random/boot_id"
+	format      = 0x5345414d_00000002 // "SEAM", version 2
+	pageBytes   = int(unsafe.Offsetof(page{}.stop))
+	mappedBytes = int(unsafe.Sizeof(page{}))
+	peakOffset  = int64(unsafe.Offsetof(page{}.peak))
+	namePrefix  = "seam-witness-"
+	bootIDPath  = "/proc/sys/kernel/random/boot_id"
 	// lockLingers is far longer than the lock of a killed process has been seen to outlast it.
 	lockLingers = time.Second
 )
@@ -89,6 +93,7 @@ func open(path string, bootID []byte) (*File, error) {
 	var boot [len(p.boot)]byte
 	copy(boot[:], bootID)
 	if p.format.Load() != format || p.boot != boot || p.file != id {
+		p.clearStop()
 		p.incarnation.Store(0)
 		p.seq.Store(0)
 		p.peak.Store(0)
@@ -116,7 +121,7 @@ func claim(file *os.File) (memory []byte, id fileID, err error) {
 	}
 	// Writing takes the memory now. Touching a hole in a full file system
 	// would kill the process.
-	if stat.Size != int64(pageBytes) {
+	if stat.Size != int64(pageBytes) && stat.Size != int64(mappedBytes) {
 		var kept int64
 		if stat.Size == peakOffset {
 			kept = peakOffset
@@ -128,7 +133,7 @@ func claim(file *os.File) (memory []byte, id fileID, err error) {
 			return nil, id, err
 		}
 	}
-	memory, err = unix.Mmap(fd, 0, pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err = unix.Mmap(fd, 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return memory, fileID{uint64(stat.Dev), stat.Ino}, err
 }
 
@@ -153,14 +158,29 @@ func (f *File) Load() (incarnation, seq uint64) {
 	return f.page.incarnation.Load(), f.page.seq.Load()
 }
 
-// Store sets the counter, without a system call.
+// Store sets the counter, without a system call. It first ends what SetStop said.
 func (f *File) Store(incarnation, seq uint64) {
+	f.page.clearStop()
 	if f.page.incarnation.Load() != incarnation {
 		// Being killed here must not pair one incarnation with another's count.
 		f.page.incarnation.Store(0)
 	}
 	f.page.seq.Store(seq)
 	f.page.incarnation.Store(incarnation)
+}
+
+func (p *page) clearStop() {
+	if p.stop.Load() != 0 {
+		p.stop.Store(0)
+	}
+}
+
+// Stop returns the incarnation whose clean stop left the counter as it is, or 0.
+func (f *File) Stop() uint64 { return f.page.stop.Load() }
+
+// SetStop sets it. If it fails, the next start only needs more of its keepers (R46).
+func (f *File) SetStop(incarnation uint64) {
+	_, _ = f.file.WriteAt(binary.NativeEndian.AppendUint64(nil, incarnation), int64(pageBytes))
 }
 
 // Peak returns what SetPeak last set, or 0.

@@ -138,3 +138,27 @@ func TestFileThatOthersCouldChangeIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestNameOfAStopLastsUntilTheNextStore(t *testing.T) {
+	dir := countertest.Dir(t)
+	for i, step := range []struct {
+		do   func(*File)
+		want uint64
+	}{
+		{func(f *File) { f.Store(0, 42) }, 0},
+		{func(f *File) { f.SetStop(9) }, 9},
+		{func(f *File) { f.SetPeak(50) }, 9},
+		{func(f *File) { f.Store(0, 42) }, 0},
+	} {
+		f, err := Open(dir, 1)
+		must(t, err)
+		step.do(f)
+		must(t, f.Close())
+		f, err = Open(dir, 1)
+		must(t, err)
+		if _, seq := f.Load(); seq != 42 || f.Stop() != step.want {
+			t.Errorf("after step %d, the count is %d and the stop %d", i, seq, f.Stop())
+		}
+		must(t, f.Close())
+	}
+}

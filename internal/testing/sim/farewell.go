@@ -86,7 +86,11 @@ func (n *Node) Stop() {
 // blanked is the sync counter of a process that has ended.
 type blanked syncCounter
 
-func (b *blanked) Store(incarnation, seq uint64) { b.incarnation, b.seq = incarnation, seq }
+func (b *blanked) Store(incarnation, seq uint64) { b.incarnation, b.seq, b.stop = incarnation, seq, 0 }
+
+func (b *blanked) Stop() uint64 { return b.stop }
+
+func (b *blanked) SetStop(name uint64) { b.stop = name }
 
 func (b *blanked) Load() (incarnation, seq uint64) { return b.incarnation, b.seq }
 

@@ -66,7 +66,7 @@ type Node struct {
 }
 
 // syncCounter is the shared memory of R19.
-type syncCounter struct{ store, incarnation, seq, peak uint64 }
+type syncCounter struct{ store, incarnation, seq, peak, stop uint64 }
 
 func (c syncCounter) of(store uint64) (incarnation, seq uint64) {
 	if c.store != store {

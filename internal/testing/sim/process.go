@@ -324,7 +324,7 @@ func (w syncCounterOf) Load() (incarnation, seq uint64) {
 
 func (w syncCounterOf) Store(incarnation, seq uint64) {
 	if w.p.alive() {
-		w.p.node.syncCounter = syncCounter{w.store, incarnation, seq, w.Peak()}
+		w.p.node.syncCounter = syncCounter{w.store, incarnation, seq, w.Peak(), 0}
 		w.p.c.reached[incarnation] = max(w.p.c.reached[incarnation], seq)
 	}
 }
