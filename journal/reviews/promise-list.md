@@ -70,6 +70,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P36 | A dead caller or coordinator costs a short wait. No lock or batch is left once the faults have ended. The loss of a range that is not the home holds up only its own keys. | `dead-coordinators`, `holds`; the last: *`TestSilentRangeHoldsUpOnlyThoseWhoNeedIt`* |
 | P271 | While every node coordinates, all promises about transactions hold. An add gets a later timestamp than any change of its key that took effect before it. Floors hold in every version. | `bank-spread`, `bank-load-spread`; storms and replays with `--set txn.spread-from=1`; *`TestSeveralCoordinatorsInStorms`*, *`TestAddFollowsOneThatHasCommitted`* |
 | P272 | A get, a write or a decline on a key with add locks gets its turn. Adds to it go on while one holder's home is away. | *`TestWhatNeedsAKeyAloneGetsATurnAmongAddLocks`*, *`TestFeesAreTakenWhileAHoldersHomeIsAway`* |
+| P481 | Add locks are on by default, once the cluster is upgraded. No answer depends on there being only one sequencer, and adds go on when it is lost. Payrolls and small payments on the same accounts all apply once. | the lane `spreads`; `cards`; *`TestSpreadAddsStayInOrderAsTheirSequencerDies`*, *`TestAddsOfDifferentSequencersTakeTurns`*, *`TestPayrollsAndSmallPaymentsOnTheSameAccountsAllApplyOnce`* |
 | P120 | Several adds to one key run in turn, each with its own floor. An add that requires its key declines the transaction if that is absent. | `replay-statement` |
 | P121 | An entry's fields are its transaction's timestamp, and a counter's value and version after it. An account's entries, in the order of those versions, add up. | `replay-statement` |
 | P170 | A span delete on the condition `NotPutSince` loses no entry that came after that timestamp. | *`TestArchivalSparesAnEntryThatCameAfterItsScan`* |
@@ -137,6 +138,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P186 | A replica that knows of a difference from its peers stays silent through elections, restarts, splits and merges. | *`TestWrongLeaderStaysSilentAfterItsTerm`*, *`TestKnownDifferenceEndsInAVerdictWhateverHappens`*, *`TestDifferenceFollowsItsKeysThroughASplitAndAMerge`* |
 | P44 | A whole cluster recovers from a power cut by itself. Two of three serve after one restarts while the third is dead. Rebooting machines in turn, each once `/readyz` passes, stops no range. | `restart`, `reboot-in-turn`; fault `reboot-all` |
 | P290 | With four nodes or more, a clean stop and a reboot stop no range, whenever another node dies. With three, that holds once the other is down. An image of the stop is an old disk. | `second-failure`, `rolling`; replay, with `stop` beside `restore` and `clone`; *`clean_stop_proves_itself`*, *`TestCleanRebootsBesideADeadNodeStopNoRange`*, *`TestImageOfACleanStopIsAnOldDisk`* |
+| P483 | A full stop outlasts the loss of a zone, if there are three and each has two nodes. | *`TestAFullStopOutlastsAZoneOrAMachine`*, *`TestHalfOfItsKeepersVouchForANodeThatHasNotRebooted`*; from outside: nothing yet |
 | P291 | While a dead node is being replaced, its fellows may lose power. If it returns first, it votes again without a copy. If a fellow is lost first, a salvage keeps every write. | `second-failure`; *`dead_voter_is_dropped_early`*, the simulator's rehearsals |
 | P303 | At version 4 a write waits for one sync on each voter, and P1 and P42 still hold. A torn last write is not taken for damage, and one bad page of an acknowledged write loses nothing. | `fsync`, `corrupt`; replay, with `power-…` and `slow-hail`; *`TestEveryStateOfACopiedWrite`*, *`TestBadEndOfEveryLogWithCopiesLosesNoWrite`* |
 | P304 | A value that is kept apart from its key outlasts power cuts and the freeing of its neighbors. A value file that is lost, swapped or damaged is found. Dead values' space returns. | `space`, `corrupt`, fault `damage`; replay, with `power-…`; *`TestPowerCutsCostNoValueAndLeaveNoFile`*, *`TestValueFileThatIsLostOrSwappedIsFoundAtTheStart`*, *`TestStormsWhileValuesAreGathered`*. A power cut of real processes while values are being freed: nothing yet. |
@@ -164,6 +166,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P110 | A restore of any time that a backup covers equals a scan at that timestamp, whatever split, merged or failed meanwhile. Any other time is refused. | `backup`; replay, with `--backup`; *`TestBackupsInStorms`*, *`TestEveryCoveredTimeIsRestoredAndNoOther`* |
 | P111 | After a restore, a request ID that had applied by that time gets its first answer, and any other applies once. | `backup`; replay, with `--backup`; *`TestBackupUndoesAMistake`* |
 | P478 | A standby serves nobody until `seam open`. It then equals a restore of its time, request IDs included, whatever was killed, pruned or lost, and has all that its place had unless `--as-it-is` is given. | `standby`, `standby-place-lost`; *`TestStandbysInStorms`*, *`TestStandbyFollowsAnEncryptedBackup`* |
+| P479 | A standby takes the real cluster's settings, policies and audit trail, and its own prevail. It stops at a fork, and waits at the last whole time beside a lost range. An opening that is interrupted can be run again. | *`TestStandbysInStorms`*, *`TestAStandbyTakesBackARoundHoweverLongItHasWaited`*; at a fork or beside a lost range, from outside: nothing yet |
 | P112 | A backup has every write that was acknowledged before its command began. It outlasts that command, and the node that runs it. | `backup`; replay, with `--backup`; *`TestFollowingOutlastsItsCommandAndItsOwner`* |
 | P113 | A backup that lacks its earlier files or its history is full, and never has a gap. Pruning keeps every time that it was asked to. | *`TestBackupIsFullOnceItsFilesOrItsHistoryAreGone`*, *`TestPruningKeepsEveryLaterTime`* |
 | P188 | No backup succeeds if it rests on a file that S3 has archived or denies. An archived backup on which nothing rests blocks no new one, and no prune. | *`TestBackupRestsOnNoArchivedFile`*, *`TestBackupRestsOnNoFileThatThePlaceDenies`*, *`TestArchivedBackupThatNothingRestsOnHoldsUpNothing`*; the real S3: nothing yet |
@@ -184,6 +187,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P144 | `seam status` and the metrics show an open feed that has fallen behind. | *`TestASlowFeedShowsInStatusAndThenFailsWithoutAGap`*, *`TestTheSlowestFeedShowsUntilItsReportsStop`* |
 | P189 | A position resumes on any node of its cluster, through the Go client, gRPC or the command. Another cluster refuses it, even one that was restored from the first. | *`TestAFeedResumesOnlyInTheClusterOfItsPosition`*, *`TestWatchResumesOnAnyNodeOfItsClusterAndOnNoOther`* |
 | P221 | A cursor keeps its span's history, and no other, until it is advanced or dropped, or passes its limit of time or bytes. It is `new` until its first advance. Only its creator and an admin can change it. | `archive`; *`TestStormsWithCursors`*, *`TestMergeKeepsToTheGCLimit`*, *`TestCursorKeepsOnlyItsPrefixForItsReader`*, *`TestCursorEndsOnceItKeepsTooManyBytes`* |
+| P484 | A cursor whose reader is gone cannot fill a disk. It ends by size only after two minutes above `cursor.max-bytes` without shrinking, and a watch of it then says so. | *`TestCursorEndsOnceItKeepsTooManyBytes`*, *`TestOnlyACursorThatGoesOnKeepingTooMuchEnds`*; under faults: nothing yet |
 | P275 | A feed, a backup, a pin or a wide scan logs nothing in idle ranges, and misses no later write to one, through elections, merges, restarts and an old disk. | `feed`, `feed-copy`, `backup`; *`TestFeedSkipsIdleRangesAndMissesNoWriteToThem`*, *`TestFloorsInStorms`*, *`TestRangeLogsTheFloorBeforeItTrustsAnOldDisk`* |
 | P300 | A feed over HTTP has the promises of the others, and takes their positions. One that cannot go on breaks its connection. | *`TestFeedAndCursorsOverHTTP`*; under faults: nothing yet |
 
@@ -223,11 +227,15 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P197 | The programs in `examples/` never pay twice, even after `request.keep`. | *`TestNoExamplePaysAgainOnceItsIDIsForgotten`* |
 | P292 | `seam node may-stop` succeeds only if each of the node's ranges goes on without it. | *`TestNodeMayStopOnlyOnceADeadFellowIsReplaced`*, *`TestStatefulSet`* |
 | P293 | After the loss of any two of five or more machines, settings change, a bystander can be drained, and a new node gets ready. | *`TestLostRangeHoldsUpNoBystander`* |
+| P485 | Beside a range with no majority, a running node that holds none of its replicas can be removed, and no other can. | *`TestARangeThatDoesNotAnswerHoldsUpOnlyTheRemovalOfThoseThatMayBeInIt`* |
 | P294 | A distant zone leads the spans whose policy names it. A zone that is away is not copied for twelve times `node.dead-after`. | *`TestDistantRegionLeadsOnlyIfAskedAndWell`*, *`TestRegionThatIsAwayIsNotCopied`* |
 | P276 | `range.max-bytes` holds among any number of ranges if it is set. Consistency checks read under 20 MB a second on a node. | *`TestRangesGrowWithTheirNumberUnlessTheLimitIsSet`*, *`TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns`*. No run has had such a node. |
+| P486 | Beyond 10,000 replicas on a node, a range that a caller asks for elects its leader before the idle ones. | *`TestIdleRangesFailOverInTurnUnlessTheyAreWanted`* |
 | P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | `expiry`; *`TestStormsWithExpiry`*, *`TestKeysExpireAndNeverEarly`*, *`TestNoKeyAgesByALeapOfTheClock`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
+| P482 | Keys expire however often nodes restart. Those that are there when a policy is set, or are restored, count as written then. | `expiry`, which is not in the script; *`TestKeysExpireThroughRestartsAndNeverEarly`*, *`TestAgesOutlastRestarts`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
 | P305 | `seam certs list` shows each certificate once, with its true state. A node warns before a caller's certificate expires. | *`TestListShowsEachCertificateOnceEvenIfItsFolderIsGone`*, *`TestCallerCountsUntilItRenewsOrStaysAwayOrIsRevoked`* |
 | P385 | An append-only certificate creates and reads under its prefix, and never changes or deletes there, through any API. Of racing puts one succeeds, and a repeat gets its first answer. No node of 0.3 takes it for more. | `append-only`; *`TestAppendOnlyPutsCreateOnce`*, *`TestAppendOnlyEntriesNeverChange`*, *`TestAppendOnlyIsNeverTakenForMore`* |
 | P386 | Refusals reach the audit trail, at a bounded rate, and all are counted. | *`TestRefusalsReachTheTrailAtABoundedRate`* |
 | P387 | An encrypted place shows no key or value, takes no clear text, and restores exactly with any one identity that its latest command named. Without one nothing loads. Damage shows without one. | the lane `encrypted`; *`TestEncryptedBackupRestoresOnlyWithAnIdentity`*, *`TestEncryptedBackupNoticesDamageWithNoIdentity`*, *`TestEncryptedSalvageAndArchive`*, *`TestKeyFilesWorkAsPeopleSaveThem`* |
+| P480 | A backup that names a new recipient prints only a time that this recipient alone can restore. | *`TestBackupReportsOnlyATimeThatItsRecipientsCanRestore`* |
