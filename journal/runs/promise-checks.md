@@ -1698,3 +1698,99 @@ These ran on b96dfcbc with the commit "chaos: make storms with forced add locks 
 
 Four runs of `dead-coordinators` on fff382e3, with a probe that counted add locks, passed too: seeds 134203911 without spreading, and 144395459, 421938789 and 923009569 with it. A fifth passed, and its log was not kept.
 In 923009569, the only one with the smaller amounts, one dead coordinator of 300 held others up for 789 ms. The scenario reports a limit of 500 ms and does not enforce it. The cores were crowded, and the cause was not traced. In the check above, the longest with spreading was 168 ms.
+
+## The twenty-fourth check
+
+It ran on b609dd37, built with its profile, eight runs at a time on four cores each, and `overload` on eight. Other tests shared those cores, and the load average was 87 to 124 when it was looked at.
+The runs had the script's arguments and new seeds, and none was repeated. `expiry`, `cards`, `upgrade-calm` and `zone` are not in the script.
+Of 75 runs, 72 passed. None showed a lost write or a wrong answer. Operations are the recorded ones, plus those that were replayed. A scenario with few judges its own load.
+
+| run | seed | operations | |
+| --- | --- | --- | --- |
+| `overload` | 398717728 | 28 | **failed** |
+| `standby` | 182149959 | 37 | passed |
+| `standby-encrypted` | 979061537 | 37 | passed |
+| `standby-place-lost` | 24332095 | 37 | passed |
+| `append-only` | 782463031 | 44,184 | passed |
+| `restored-encrypted` | 928645680 | 12,699 | passed |
+| `cards` | 845875184 | 48,677 | passed |
+| `salvage-two-of-five-encrypted` | 850339160 | 28 | passed |
+| `backup-encrypted` | 992862775 | 37 | passed |
+| `upgrade` | 736589242 | 62,196 | passed |
+| `power` | 514012680 | 36,438 | passed |
+| `bank-spread` | 292529325 | 15,170 | passed |
+| `backup-partial-encrypted` | 996229713 | 28 | passed |
+| `every-fault-spread` | 92257921 | 116,419 | passed |
+| `every-fault` | 75067081 | 115,301 | passed |
+| `bank-load-spread` | 107689128 | 37 | passed |
+| `mixed-spread` | 858350184 | 34,834 | passed |
+| `second-failure` | 100628855 | 39,014 | passed |
+| `archive` | 764341775 | 94,428 | passed |
+| `backup-places-encrypted` | 399646997 | 28 | passed |
+| `dead-coordinators-spread` | 635634949 | 2,612 | passed |
+| `bank` | 170385277 | 22,126 | passed |
+| `expiry` | 100255037 | 158,381 | passed |
+| `salvage-two-of-three` | 252841183 | 28 | passed |
+| `stranded-spread` | 491391206 | 27,608 | passed |
+| `clean-stops` | 78180696 | 45,574 | passed |
+| `salvage-old-disk` | 472955949 | 28 | passed |
+| `salvage-reboot` | 539450179 | 28 | passed |
+| `salvage-two-of-five-spread` | 188105057 | 28 | passed |
+| `rolling` | 674696585 | 28 | passed |
+| `restored-spread` | 86493388 | 25,325 | passed |
+| `salvage` | 439332079 | 37,279 | passed |
+| `disk-all-full` | 723489385 | 780 | passed |
+| `salvage-three-of-five` | 866069180 | 28 | passed |
+| `kept` | 43048279 | 26,619 | passed |
+| `access` | 427564512 | 44,712 | passed |
+| `tangle` | 647906767 | 37,133 | passed |
+| `stranded-2` | 916053609 | 29,783 | passed |
+| `slow-syncs` | 78216326 | 27,493 | passed |
+| `clocks` | 537498559 | 37,916 | passed |
+| `forger` | 4430927 | 61,095 | passed |
+| `mixed` | 921241046 | 50,486 | passed |
+| `fsync` | 805817294 | 441 | passed |
+| `space` | 327495106 | 34,392 | passed |
+| `five-power` | 271778220 | 20,004 | passed |
+| `corrupt` | 541632310 | 4,038 | passed |
+| `copies` | 254764486 | 95,709 | passed |
+| `large-values` | 51636667 | 39,478 | passed |
+| `feed-copy` | 396787403 | 83,634 | passed |
+| `intruder` | 731308433 | 107,984 | passed |
+| `limited` | 992656389 | 46,257 | passed |
+| `salvage-old-disks` | 510430225 | 28 | passed |
+| `upgrade-calm` | 168947370 | 37 | passed |
+| `every-fault-tls` | 384970926 | 221,846 | passed |
+| `bank-load` | 204679841 | 37 | passed |
+| `salvage-clock` | 539614602 | 28 | passed |
+| `salvage-twice` | 542004633 | 28 | passed |
+| `restored` | 135246916 | 43,728 | passed |
+| `zone` | 311735940 | 109 | passed |
+| `overload-large` | 811538732 | 28 | passed |
+| `pins` | 305161248 | 59,140 | passed |
+| `deposed` | 135968128 | 18,500 | passed |
+| `swamped` | 124929449 | 228 | **failed** |
+| `fold-one-down` | 795913934 | 47,214 | passed |
+| `five-ledger` | 669477205 | 55 | passed |
+| `forgetful-reboot` | 845569744 | 20,886 | passed |
+| `alone` | 668491639 | 9,954 | passed |
+| `etcd-watch` | 603841715 | 85,828 | passed |
+| `undecided` | 818528306 | 2,306 | passed |
+| `reboot-in-turn` | 801589613 | 51,592 | passed |
+| `disputed` | 51796927 | 128 | passed |
+| `dead-coordinators` | 570445817 | 2,172 | passed |
+| `dated-ids` | 786827392 | 7,646 | passed |
+| `elastic` | 865100145 | 250,962 | passed |
+| `overload-etcd-crowd` | 760036197 | 1 | stopped |
+
+**`overload` has no verdict, as in N43, even on eight cores.** The driver's lag had a p99 of 2,024 ms. With 145,703 requests a second offered, the nodes served 84% of their peak and 79% of its writes, with no wrong answer and no failover.
+
+**`swamped` failed, and the cause was not traced.** None of its probes was refused as overload, so it never asked what status says. Either the crowd was too slow on these cores, or the nodes no longer refuse it. Its record passed every other check.
+
+`overload-etcd-crowd` was stopped for lack of time, and has no verdict.
+
+Six salvages ran afterwards with the nodes of 91251bba, which differs only in a test, CI's timings and documents. The nodes were built without a profile, and all six passed: `salvage-merges` (seed 307765095), `salvage-two-of-three` (965377970), `salvage-two-of-five` (522187342), `salvage-three-of-five` (767434818), `salvage-old-disk` (403955542) and `salvage-reboot` (104739474).
+
+The check is partial. Of the script's 86 runs, 14 were not made: `disk-needed`, `unmended`, `stranded-1`, `spilled-ids`, `held-scan`, `five-mixed`, `five`, `policies`, `backup`, `restored-odd`, `restored-five`, `feed`, `backup-partial`, `wide`.
+P45 was shown only by `overload-large` and `intruder`, and the part of P53 about overload not at all. The packages for TypeScript and Python were not driven, and no record of clients' requests was made apart from `seam-chaos`.
+No run aims at a cursor's limit of bytes (P484), a full stop that loses a zone (P483), a standby at a fork (P479), a removal beside a lost range (P485) or very many replicas (P486).
