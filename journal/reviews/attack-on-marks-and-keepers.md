@@ -84,3 +84,8 @@ The tests of `kv/system`, `ops/expiry`, `membership/farewell`, `membership/inqui
 
 Nothing ran under load, with faults, with wrong clocks or beside 0.3. The simulator, the chaos scenarios and the farewells' model were not run, and that model has still not been searched with four keepers.
 R70's promise of idle ranges, on which a mark rests, was taken as given.
+
+## After the fix
+
+The fix came after the twenty-fourth check of the promises. Its author then played that check's runs of clean stops again on 7e6e0be2, once each, and all passed: `second-failure` (seed 592901341), `rolling` (92271326) and the replay `clean-stops` (893701772).
+None of them is aimed at the gap.
