@@ -53,7 +53,7 @@ func (k *call) findRoom() {
 func (k *call) mustStandAside() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	now := k.c.mono()
+	now := k.c.clock.mono()
 	waits := k.failures > 0 && k.last.GetCode() != seampb.Error_OVERLOADED && now-k.entered > asideAfter
 	return !k.finished && k.expired(now) == nil && (waits || !k.room.Entered())
 }
@@ -64,15 +64,15 @@ func (k *call) standAside() {
 	inDoubt := k.retry.InDoubt()
 	k.mu.Unlock()
 	k.room.Leave(inDoubt)
-	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()+pastDeadline))
+	ctx, cancel := context.WithDeadline(k.ctx, k.c.clock.epoch.Add(k.deadline()+pastDeadline))
 	defer cancel()
-	k.c.reachAll(ctx, k.spans(), asideAfter-(k.c.mono()-k.began))
+	k.c.reachAll(ctx, k.spans(), asideAfter-(k.c.clock.mono()-k.began))
 	var err error
-	if k.expired(k.c.mono()) == nil {
+	if k.expired(k.c.clock.mono()) == nil {
 		err = k.room.Enter()
 	}
 	k.mu.Lock()
-	if k.entered = k.c.mono(); err != nil && k.retry.InDoubt() {
+	if k.entered = k.c.clock.mono(); err != nil && k.retry.InDoubt() {
 		err = k.giveUp(errors.New(err.Error())) // which must not match an error that says that nothing has changed
 	}
 	k.mu.Unlock()

@@ -36,7 +36,7 @@ func (b *Batch) Go(ctx context.Context, op Op, done func(Result, error)) {
 	k := b.takeCall().begin(b.c, ctx)
 	op.fill(k)
 	if k.done, k.batch = done, b; k.covering || op.write.requestID != "" { // the age of a write dates its ID, however late the Flush is (R32)
-		k.stamp(b.c.mono())
+		k.stamp(b.c.clock.mono())
 	}
 	if k.covering { // it waits for a round of marks instead
 		k.admit()
@@ -93,7 +93,7 @@ func (b *Batch) attemptKept() {
 			}
 		}
 	}
-	now, before := b.c.mono(), b.c.pending.Add(int64(len(b.kept)))-int64(len(b.kept))
+	now, before := b.c.clock.mono(), b.c.pending.Add(int64(len(b.kept)))-int64(len(b.kept))
 	for i, k := range b.kept {
 		if k.asked == 0 {
 			k.stamp(now)

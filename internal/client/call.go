@@ -131,7 +131,7 @@ type callState struct {
 
 func (c *Client) newCall(ctx context.Context) *call {
 	k := c.spareCalls.One().begin(c, ctx)
-	k.stamp(c.mono())
+	k.stamp(c.clock.mono())
 	return k
 }
 
@@ -276,7 +276,7 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	if step := k.step; step != nil {
 		k.countAt(nil)
 		if k.c.routes.Learn(resp.GetReplica().GetRoute()); resp.GetSpread() {
-			k.c.candidates.spreading.heed(k.c.mono())
+			k.c.candidates.spreading.heed(k.c.clock.mono())
 		}
 		if incarnation := resp.GetIncarnation(); incarnation != 0 {
 			k.c.nodes.hear(map[uint64]uint64{k.store: incarnation}) // even if another store has taken its address, as a route may never say
@@ -320,7 +320,7 @@ func (k *call) end(answered bool) bool {
 // deadline returns when the call runs out of time.
 func (k *call) deadline() time.Duration {
 	if deadline, ok := k.ctx.Deadline(); ok {
-		return deadline.Sub(k.c.epoch)
+		return deadline.Sub(k.c.clock.epoch)
 	}
 	return k.began + k.c.config.Timeout + time.Duration(k.excused.Load())
 }
@@ -346,7 +346,7 @@ func (c *Client) expired(ctx context.Context, taken time.Duration) error {
 func (k *call) giveUp(reason error) error {
 	last := k.last
 	if last.GetMessage() == "" && k.route == nil {
-		last = k.c.search.failure.Load()
+		last = k.c.finder.search.failure.Load()
 	}
 	if last.GetCode() == seampb.Error_REDIRECT {
 		if leader, ok := k.c.nodes.stores()[k.route.GetLeader()]; ok && leader.node.down.Load() {
@@ -369,7 +369,7 @@ func (k *call) giveUp(reason error) error {
 func (k *call) attempt() {
 	if k.room != nil && k.mustStandAside() {
 		go k.standAside()
-	} else if local := k.attemptRemote(nil, k.c.mono()); local != nil {
+	} else if local := k.attemptRemote(nil, k.c.clock.mono()); local != nil {
 		k.c.config.Local.Submit([]*seampb.Request{local}, k)
 	}
 }
@@ -405,7 +405,7 @@ func (k *call) send(sender *Batch, now time.Duration) (local *seampb.Request, fa
 		return nil, failure, nil
 	}
 	if w := k.req.Write; w != nil {
-		k.retry.Prepare(w, k.c.birthAt(now), now-k.asked)
+		k.retry.Prepare(w, k.c.clock.birthAt(now), now-k.asked)
 		k.incarnation = k.heard[k.store]
 	}
 	if k.req.Txn != nil {

@@ -135,7 +135,6 @@ type Responder interface {
 type Client struct {
 	config  setup
 	connect func(ctx context.Context, addr string) (net.Conn, error)
-	epoch   time.Time
 	// untimed is for tests of where requests go, which a busy machine must not change.
 	untimed bool
 
@@ -143,17 +142,16 @@ type Client struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 
-	cluster atomic.Pointer[string]
+	identity identity
 
 	routes *directory.Table
 	nodes  addressBook
-	search search
+	finder finder
 	stalls stalls
 	// overloaded has the calls that try again after a node was too busy.
 	overloaded turns
 	relays     relays
 	marks      markRounds
-	voters     voterList
 	candidates candidates
 	gathering  gathering
 	pieces     knownPieces
@@ -196,25 +194,31 @@ func NewInside(host Host, config Config) (*Client, error) {
 	if config.MaxPending <= 0 {
 		config.MaxPending = defaultMaxPending
 	}
-	c := &Client{config: setup{config, host}, connect: socket.Dial, epoch: time.Now(), routes: directory.New()}
+	c := &Client{config: setup{config, host}, connect: socket.Dial, routes: directory.New()}
 	if config.Dial != nil {
 		c.connect = config.Dial
 	}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	if config.Cluster != "" {
-		c.cluster.Store(&config.Cluster)
+		c.identity.id.Store(&config.Cluster)
 	}
-	c.nodes.init(c)
+	c.joinParts()
 	if host.Local == nil {
-		go c.refresh()
+		go c.finder.refresh()
 	}
 	return c, nil
+}
+
+func (c *Client) joinParts() *Client {
+	c.clock.c, c.clock.epoch, c.finder.c, c.candidates.c = c, time.Now(), c, c
+	c.nodes.init(c)
+	return c
 }
 
 // Connect checks that some node answers. Unlike a request, it gives up as soon
 // as every known node has refused. Calling it is optional.
 func (c *Client) Connect(ctx context.Context) error {
-	if _, err := c.fetchRoutes(ctx, keys.Span{}, 1, 0); err != nil {
+	if _, err := c.finder.fetchRoutes(ctx, keys.Span{}, 1, 0); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return nil
@@ -225,8 +229,6 @@ func (c *Client) Close() error {
 	c.stop()
 	return nil
 }
-
-func (c *Client) mono() time.Duration { return time.Since(c.epoch) }
 
 // accountOf returns nil outside a node, and for a node's own work.
 func (c *Client) accountOf(ctx context.Context) Account {

@@ -86,7 +86,7 @@ func TestAWriteIsBornNoEarlierThanANowThatWasRoundedUp(t *testing.T) {
 		for range 1000 {
 			time.Sleep(997 * time.Nanosecond) // each time to another point between two round ones
 			offset := c.clock.offset.Load()
-			if now, born := c.Now(), c.birthAt(c.mono()); born < now && c.clock.offset.Load() == offset {
+			if now, born := c.Now(), c.clock.birthAt(c.clock.mono()); born < now && c.clock.offset.Load() == offset {
 				t.Fatalf("Now was %d, and then a write was born at %d", now, born)
 			}
 		}

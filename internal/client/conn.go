@@ -173,7 +173,7 @@ func (cn *conn) run() {
 func (cn *conn) handshake() error {
 	c := cn.n.c
 	var accepted atomic.Bool
-	timeout := time.AfterFunc(dialTimeout+c.patience(), func() {
+	timeout := time.AfterFunc(dialTimeout+c.nodes.patience(), func() {
 		if accepted.Load() && cn.n.greeter.Load() == 0 {
 			cn.cancel(errNeverAnswered)
 		} else {
@@ -181,14 +181,14 @@ func (cn *conn) handshake() error {
 		}
 	})
 	defer timeout.Stop()
-	link, err := c.dial(cn.ctx, cn.n.addr, cn.dialer())
+	link, err := c.nodes.dial(cn.ctx, cn.n.addr, cn.dialer())
 	if err != nil {
 		return err
 	}
 	accepted.Store(true)
-	pong, roundTrip, err := link.greet(c.mono)
+	pong, roundTrip, err := link.greet(c.clock.mono)
 	if err == nil && roundTrip > pingAfter && cn.n.down.Load() { // it may have waited for the end of a stall
-		pong, roundTrip, err = link.greet(c.mono)
+		pong, roundTrip, err = link.greet(c.clock.mono)
 	}
 	if err == nil {
 		err = cn.n.checkSeconded(cn.ctx, &pong.ResponseBatch)
@@ -198,7 +198,7 @@ func (cn *conn) handshake() error {
 		err = errOtherProtocol
 	}
 	if err == nil {
-		err = c.recognize(pong.Cluster)
+		err = c.identity.recognize(pong.Cluster)
 	}
 	if err == nil {
 		err = cn.n.checkAdmitted(cn.ctx, pong.Process)

@@ -11,7 +11,7 @@ import (
 
 // Outranked is for a client that runs inside a node. It reports whether another node should coordinate.
 func (c *Client) Outranked() bool {
-	n := c.coordinator(c.mono(), 0)
+	n := c.candidates.choose(c.clock.mono(), 0)
 	return n != nil && !n.local
 }
 
@@ -45,7 +45,7 @@ func (c *Client) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(
 // GoStep is [Client.GoStep] for a step that may wait for Flush.
 func (b *Batch) GoStep(req *seampb.Request, heard map[uint64]uint64, then func(*seampb.Response)) {
 	if k := b.c.newStep(req, heard, then); k.admit() {
-		b.attempt(k, b.c.mono())
+		b.attempt(k, b.c.clock.mono())
 	}
 }
 
@@ -84,7 +84,7 @@ func (c *Client) Remind(ctx context.Context, addr string, r *seampb.Reminder) (k
 // GoTicket is too. It asks the first node that answers for a ticket, once, and gives then nil if that fails.
 // To move on, it passes over the last that it asked, for a while.
 func (c *Client) GoTicket(asked *seampb.Ticket, moveOn bool, then func(*seampb.Ticket)) {
-	n := c.candidates.sequencer(c.mono(), moveOn)
+	n := c.candidates.sequencer(c.clock.mono(), moveOn)
 	if n == nil {
 		then(nil)
 		return
@@ -106,7 +106,7 @@ func (c *Client) CachedRange(key []byte, known *seampb.Route) *seampb.Descriptor
 	c.routes.Learn(known)
 	route := c.routes.Lookup(key)
 	if route == nil {
-		c.searchSoon(key)
+		c.finder.searchSoon(key)
 	}
 	return route.GetRange()
 }

@@ -25,6 +25,7 @@ const (
 // candidates is the cluster's nodes, in the order of their stores' IDs. Bystanders come last, since they may be far from the leaders.
 // One whose home would have five voters comes first, since a session whose home is lost keeps its keys locked.
 type candidates struct {
+	c        *Client
 	list     atomic.Pointer[[]candidate]
 	listed   atomic.Int64 // mono
 	fetching atomic.Bool
@@ -63,9 +64,8 @@ func (cs *candidates) learn(b *addressBook, addresses []*seampb.Address) {
 	}
 }
 
-// coordinator returns the first node that may coordinate, or the last of so many after it, or nil.
-func (c *Client) coordinator(now time.Duration, skip int) (chosen *node) {
-	cs := &c.candidates
+// choose returns the first node that may coordinate, or the last of so many after it, or nil.
+func (cs *candidates) choose(now time.Duration, skip int) (chosen *node) {
 	if list := cs.list.Load(); list != nil {
 		skip %= len(*list)
 		for _, candidate := range *list {
@@ -77,7 +77,7 @@ func (c *Client) coordinator(now time.Duration, skip int) (chosen *node) {
 		}
 	}
 	if (chosen == nil || now > time.Duration(cs.listed.Load())+listLasts) && cs.fetching.CompareAndSwap(false, true) {
-		go c.listCandidates(chosen == nil)
+		go cs.fetch(chosen == nil)
 	}
 	return chosen
 }
@@ -102,33 +102,31 @@ func (n *node) mayCoordinate(now time.Duration) bool {
 	return now >= time.Duration(n.unfitUntil.Load()) && n.usable()
 }
 
-func (c *Client) listCandidates(needed bool) {
-	cs := &c.candidates
-	news, err := c.ask(c.lifetime, &seampb.RoutesRequest{Limit: 1, Everyone: true}, cs.fetches)
+func (cs *candidates) fetch(needed bool) {
+	news, err := cs.c.finder.ask(cs.c.lifetime, &seampb.RoutesRequest{Limit: 1, Everyone: true}, cs.fetches)
 	if err != nil {
-		c.search.failure.Store(&seampb.Error{Message: err.Error()})
+		cs.c.finder.search.failure.Store(&seampb.Error{Message: err.Error()})
 	}
-	if cs.listed.Store(int64(c.mono())); needed && !news { // the node that was asked may be cut off
+	if cs.listed.Store(int64(cs.c.clock.mono())); needed && !news { // the node that was asked may be cut off
 		cs.fetches++
 		time.Sleep(searchPause)
 	}
 	cs.fetching.Store(false)
 }
 
-// awaitCoordinator runs under k.mu, and takes over the call. If each looked for itself, the backlog of an outage would fill the processors.
-func (c *Client) awaitCoordinator(k *call) {
-	cs := &c.candidates
+// await runs under k.mu, and takes over the call. If each looked for itself, the backlog of an outage would fill the processors.
+func (cs *candidates) await(k *call) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.waiting = append(cs.waiting, k); len(cs.waiting) == 1 {
-		time.AfterFunc(backoff(k.failures), c.lookForCoordinator)
+		time.AfterFunc(backoff(k.failures), cs.lookAgain)
 	}
 }
 
-// lookForCoordinator lets all who wait go if there is one or will be none, and otherwise those that have expired.
-func (c *Client) lookForCoordinator() {
-	cs, now := &c.candidates, c.mono()
-	found := c.coordinator(now, 0) != nil || c.search.salvaged.Load()
+// lookAgain lets all who wait go if there is one or will be none, and otherwise those that have expired.
+func (cs *candidates) lookAgain() {
+	now := cs.c.clock.mono()
+	found := cs.choose(now, 0) != nil || cs.c.finder.search.salvaged.Load()
 	var out []*call
 	cs.mu.Lock()
 	cs.waiting = slices.DeleteFunc(cs.waiting, func(k *call) bool {
@@ -140,7 +138,7 @@ func (c *Client) lookForCoordinator() {
 		return true
 	})
 	if len(cs.waiting) > 0 {
-		time.AfterFunc(backoff(cs.waiting[0].failures), c.lookForCoordinator)
+		time.AfterFunc(backoff(cs.waiting[0].failures), cs.lookAgain)
 	} else {
 		cs.waiting = nil
 	}

@@ -71,8 +71,8 @@ func (c *Client) AdvanceCursor(ctx context.Context, name, position string) (Curs
 			return Cursor{}, err
 		} else if err := c.learnCluster(ctx); err != nil {
 			return Cursor{}, err
-		} else if to = p.Checkpoint; p.Cluster != c.clusterID() {
-			return Cursor{}, fmt.Errorf("%w: it names %.80q, and this is %q", ErrOtherCluster, p.Cluster, c.clusterID())
+		} else if to = p.Checkpoint; p.Cluster != c.identity.cluster() {
+			return Cursor{}, fmt.Errorf("%w: it names %.80q, and this is %q", ErrOtherCluster, p.Cluster, c.identity.cluster())
 		}
 	}
 	return c.oneCursor(ctx, seampb.CursorRequest_ADVANCE, &seampb.Cursor{Name: name, Timestamp: to})
@@ -108,7 +108,7 @@ func (c *Client) oneCursor(ctx context.Context, kind seampb.CursorRequest_Kind, 
 }
 
 func (c *Client) learnCluster(ctx context.Context) error {
-	if c.clusterID() != "" {
+	if c.identity.cluster() != "" {
 		return nil
 	} else if c.config.Local != nil {
 		_, err := ClusterVersion(ctx, c)
@@ -143,7 +143,7 @@ func (c *Client) askCursors(ctx context.Context, kind seampb.CursorRequest_Kind,
 		*seampb.CursorResponse
 		err error
 	}
-	req := &seampb.CursorRequest{Kind: kind, Cursor: asked, Cluster: c.clusterID()}
+	req := &seampb.CursorRequest{Kind: kind, Cursor: asked, Cluster: c.identity.cluster()}
 	for cause := error(nil); ; {
 		nodes := c.nodes.inOrder(0)
 		if c.config.Local != nil { // another node would not know who asks

@@ -35,7 +35,7 @@ type Piece struct {
 // or merged since. The ID belongs to the key at which the span starts.
 func (c *Client) DeleteSpan(ctx context.Context, start, end []byte, options ...WriteOption) (timestamp int64, err error) {
 	span, err := spanOf(start, end)
-	d := &spanDelete{c: c, asked: c.mono(), options: mergeWriteOptions(options)}
+	d := &spanDelete{c: c, asked: c.clock.mono(), options: mergeWriteOptions(options)}
 	d.whole = &seampb.SpanDelete{Id: rand.Uint64(), Start: span.Start, End: span.End}
 	switch err = cmp.Or(err, d.options.check(aSpanDelete), d.options.checkBounds(start, end)); {
 	case err != nil:
@@ -78,7 +78,7 @@ func (c *Client) TooWideToLock(ctx context.Context, start, end []byte) bool {
 	if span.Empty() {
 		return false
 	}
-	c.checkRoutes(ctx, span, walkRoutes, false)
+	c.finder.checkRoutes(ctx, span, walkRoutes, false)
 	return len(c.routes.Span(span, MostRangesToLock+1)) > MostRangesToLock
 }
 

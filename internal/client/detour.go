@@ -32,7 +32,7 @@ func (cn *conn) dialer() Dialer {
 
 // detour does not ask about a node that may only be busy with the handshakes of all the others.
 func (n *node) detour() Dialer {
-	if waited := n.c.mono() - time.Duration(n.firstDialed.Load()); waited+detourEvery < n.c.patience() {
+	if waited := n.c.clock.mono() - time.Duration(n.firstDialed.Load()); waited+detourEvery < n.c.nodes.patience() {
 		return nil
 	}
 	return n.c.config.Detour(n.addr)

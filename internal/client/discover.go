@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +17,6 @@ import (
 const (
 	// A node that has not answered a question about routes by then is joined by another.
 	hedgeAfter = 100 * time.Millisecond
-	// A search asks so many nodes before it brings endpoints forward.
-	beforeEndpoint = 4
 	// The pause after a search that found nothing new.
 	searchPause = 50 * time.Millisecond
 	// After this long without a search, the next begins with the first node again.
@@ -32,128 +27,11 @@ const (
 	fewRoutes, manyRoutes = 8, 512
 )
 
-// addressBook knows the nodes by address, and which store is at which.
-type addressBook struct {
-	c       *Client
-	byStore atomic.Pointer[map[uint64]store] // replaced, never changed
-	// heard also takes a store's own word, for which nobody has vouched. Only transactions use it.
-	heard atomic.Pointer[map[uint64]uint64]
-
-	mu     sync.RWMutex
-	byAddr map[string]*node
-	all    []*node // the local node, the endpoints, then the rest; only appended to
-}
-
-type store struct {
-	node        *node
-	zone        string
-	incarnation uint64
-}
-
-func (b *addressBook) init(c *Client) {
-	b.c, b.byAddr = c, make(map[string]*node)
-	b.byStore.Store(&map[uint64]store{})
-	b.heard.Store(&map[uint64]uint64{})
-	if local := c.config.Local; local != nil {
-		b.at(local.Addr()).local = true
-	}
-	for _, i := range rand.Perm(len(c.config.Endpoints)) {
-		b.at(c.config.Endpoints[i])
-	}
-}
-
-func (b *addressBook) stores() map[uint64]store { return *b.byStore.Load() }
-
-// at returns the node at an address.
-func (b *addressBook) at(addr string) *node {
-	b.mu.RLock()
-	n := b.byAddr[addr]
-	b.mu.RUnlock()
-	if n != nil {
-		return n
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.byAddr[addr] == nil {
-		b.byAddr[addr] = &node{c: b.c, addr: addr, askedForMark: make(chan struct{}, 1)}
-		b.all = append(b.all, b.byAddr[addr])
-	}
-	return b.byAddr[addr]
-}
-
-// wayTo returns the node at a store's advertised address. If that is down, and the
-// store has answered at an endpoint, as through a forwarded port, it returns the endpoint.
-func (b *addressBook) wayTo(a *seampb.Address) *node {
-	advertised := b.at(a.Addr)
-	if advertised.down.Load() {
-		for _, addr := range b.c.config.Endpoints {
-			if n := b.at(addr); n.greeter.Load() == a.Store && !n.down.Load() {
-				return n
-			}
-		}
-	}
-	return advertised
-}
-
-// learn records where stores are, and reports whether any of it was new.
-func (b *addressBook) learn(addresses []*seampb.Address) bool {
-	for {
-		old := b.byStore.Load()
-		var next map[uint64]store
-		var news map[uint64]uint64
-		for _, a := range addresses {
-			if a.GetAddr() == "" {
-				continue
-			}
-			if s := (store{b.wayTo(a), a.Zone, a.Incarnation}); (*old)[a.Store] != s {
-				if next == nil {
-					next, news = maps.Clone(*old), map[uint64]uint64{}
-				}
-				next[a.Store] = s
-				news[a.Store] = a.Incarnation
-			}
-		}
-		if next == nil {
-			return false
-		}
-		if b.hear(news); b.byStore.CompareAndSwap(old, &next) {
-			return true
-		}
-	}
-}
-
-func (b *addressBook) hear(news map[uint64]uint64) {
-	for {
-		old := b.heard.Load()
-		next := maps.Clone(*old)
-		if maps.Copy(next, news); b.heard.CompareAndSwap(old, &next) {
-			return
-		}
-	}
-}
-
-// inOrder lists the nodes from the skip-th on, those that are down last. But the endpoints take every other place early on:
-// a search has time for few nodes, and an endpoint may be a name that has followed the cluster to new addresses.
-func (b *addressBook) inOrder(skip int) []*node {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	var up, down []*node
-	for i := range b.all {
-		if n := b.all[(i+skip)%len(b.all)]; n.down.Load() {
-			down = append(down, n)
-		} else {
-			up = append(up, n)
-		}
-	}
-	order := append(up, down...)
-	endpoints, place := b.c.config.Endpoints, beforeEndpoint
-	for _, e := range rand.Perm(len(endpoints)) {
-		n := b.byAddr[endpoints[e]]
-		if i := slices.Index(order, n); i > place {
-			order, place = slices.Insert(slices.Delete(order, i, i+1), place, n), place+2
-		}
-	}
-	return order
+// A finder asks the nodes where ranges and stores are, and fills the client's routes and address book.
+type finder struct {
+	c      *Client
+	search search
+	voters voterList
 }
 
 // search is the state of the one background search for routes and addresses.
@@ -168,8 +46,8 @@ type search struct {
 }
 
 // stranded returns why a call has no node to go to: the usual reason, unless there is no hope of one.
-func (c *Client) stranded(usual *seampb.Error) *seampb.Error {
-	if c.search.salvaged.Load() {
+func (f *finder) stranded(usual *seampb.Error) *seampb.Error {
+	if f.search.salvaged.Load() {
 		return &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.ErrEnded.Error()}
 	}
 	return usual
@@ -177,26 +55,26 @@ func (c *Client) stranded(usual *seampb.Error) *seampb.Error {
 
 // searchSoon asks around for key's route and its replicas' addresses, unless a
 // search is under way. Calls that still lack them will ask again.
-func (c *Client) searchSoon(key []byte) {
-	s := &c.search
+func (f *finder) searchSoon(key []byte) {
+	s := &f.search
 	if s.running.Load() || !s.running.CompareAndSwap(false, true) {
 		return
 	}
 	start := bytes.Clone(key)
 	go func() {
 		limit := fewRoutes
-		if c.routes.Lookup(start) == nil {
+		if f.c.routes.Lookup(start) == nil {
 			limit = manyRoutes
 		}
-		if c.mono()-s.ended > searchMemory {
+		if f.c.clock.mono()-s.ended > searchMemory {
 			s.barren = 0
 		}
 		// A node that had no news may be cut off, so each search begins at another.
-		news, err := c.fetchRoutes(c.lifetime, keys.Span{Start: start}, limit, s.barren)
+		news, err := f.fetchRoutes(f.c.lifetime, keys.Span{Start: start}, limit, s.barren)
 		switch {
 		case err != nil:
 			s.failure.Store(&seampb.Error{Message: err.Error()})
-		case c.routes.Lookup(start) == nil:
+		case f.c.routes.Lookup(start) == nil:
 			s.failure.Store(&seampb.Error{Message: "no node knows the key's range; has the cluster been initialized?"})
 		default:
 			s.failure.Store(nil)
@@ -205,49 +83,49 @@ func (c *Client) searchSoon(key []byte) {
 			s.barren++
 			time.Sleep(searchPause)
 		}
-		s.ended = c.mono()
+		s.ended = f.c.clock.mono()
 		s.running.Store(false)
 		if news {
-			c.stalls.release(nil)
+			f.c.stalls.release(nil)
 		}
 	}()
 }
 
 // fetchRoutes learns a span's routes from the first node to answer, and reports
 // whether there was any news. It never waits for one node alone.
-func (c *Client) fetchRoutes(ctx context.Context, span keys.Span, limit, skip int) (news bool, err error) {
-	return c.ask(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit)}, skip)
+func (f *finder) fetchRoutes(ctx context.Context, span keys.Span, limit, skip int) (news bool, err error) {
+	return f.ask(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit)}, skip)
 }
 
 // refresh learns of new nodes while the old ones can still tell of them, however idle the client is.
 // It changes nodes now and then, since one that has been cut off has no news.
-func (c *Client) refresh() {
-	for round := 0; sleep.For(c.lifetime, refreshEvery); round++ {
-		_, _ = c.ask(c.lifetime, &seampb.RoutesRequest{Limit: 1, Everyone: true, SlowestFeed: c.SlowestFeed()}, round/refreshesEach) // the next round may do better
+func (f *finder) refresh() {
+	for round := 0; sleep.For(f.c.lifetime, refreshEvery); round++ {
+		_, _ = f.ask(f.c.lifetime, &seampb.RoutesRequest{Limit: 1, Everyone: true, SlowestFeed: f.c.SlowestFeed()}, round/refreshesEach) // the next round may do better
 	}
 }
 
-func (c *Client) ask(ctx context.Context, req *seampb.RoutesRequest, skip int) (news bool, err error) {
-	resp, err := c.askFirst(ctx, req, skip)
+func (f *finder) ask(ctx context.Context, req *seampb.RoutesRequest, skip int) (news bool, err error) {
+	resp, err := f.askFirst(ctx, req, skip)
 	if err != nil {
 		return false, err
 	}
-	if news = c.learn(resp); req.Everyone {
-		c.candidates.learn(&c.nodes, resp.Addresses)
+	if news = f.learn(resp); req.Everyone {
+		f.c.candidates.learn(&f.c.nodes, resp.Addresses)
 	}
 	return news, nil
 }
 
 // askFirst returns the answer of the first node to give one.
-func (c *Client) askFirst(ctx context.Context, req *seampb.RoutesRequest, skip int) (*seampb.RoutesResponse, error) {
+func (f *finder) askFirst(ctx context.Context, req *seampb.RoutesRequest, skip int) (*seampb.RoutesResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+time.Second) // so that a dial can say why it failed
 	defer cancel()
-	nodes := c.nodes.inOrder(skip)
+	nodes := f.c.nodes.inOrder(skip)
 	resp, failures := hedge.First(ctx, len(nodes), hedgeAfter, func(ctx context.Context, i int) (*seampb.RoutesResponse, error) {
 		return nodes[i].routes(ctx, req)
 	})
 	ended := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, seampb.ErrEnded) })
-	if c.search.salvaged.Store(ended >= 0); failures != nil {
+	if f.search.salvaged.Store(ended >= 0); failures != nil {
 		return nil, failures[max(ended, 0)]
 	}
 	return resp, nil
@@ -261,11 +139,41 @@ func (c *Client) ForgetRoutes() {
 
 // learn takes in a node's answer. The clock and the addresses come first, as a
 // call may use a route at once.
-func (c *Client) learn(resp *seampb.RoutesResponse) (news bool) {
-	c.observeClock(resp.Now, longAgo)
-	news = c.nodes.learn(resp.Addresses)
+func (f *finder) learn(resp *seampb.RoutesResponse) (news bool) {
+	f.c.clock.observe(resp.Now, longAgo)
+	news = f.c.nodes.learn(resp.Addresses)
 	for _, route := range resp.Routes {
-		news = c.routes.Learn(route) || news
+		news = f.c.routes.Learn(route) || news
 	}
 	return news
+}
+
+// checkRoutes brings so many of a span's cached routes up to date, if that is quick.
+func (f *finder) checkRoutes(ctx context.Context, span keys.Span, limit int, fromEnd bool) {
+	ctx, cancel := context.WithTimeout(ctx, walkRoutesWait)
+	defer cancel()
+	_, _ = f.ask(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit), FromEnd: fromEnd}, 0) // routes only make a walk faster
+}
+
+// tail returns the part of a span that seems to be in its last so many ranges.
+func (f *finder) tail(ctx context.Context, span keys.Span, ranges int) keys.Span {
+	tail, known := f.c.routes.Tail(span, ranges)
+	if !known {
+		f.checkRoutes(ctx, span, min(max(ranges, trustedRoutes), walkRoutes), true)
+		tail, _ = f.c.routes.Tail(span, ranges)
+	}
+	return tail
+}
+
+// firstRoutes asks a node only if the cache lacks some.
+func (f *finder) firstRoutes(ctx context.Context, span keys.Span, limit int) []*seampb.Route {
+	routes, covered := f.c.routes.Span(span, limit), span
+	if len(routes) == limit {
+		covered = span.Intersect(keys.Span{End: routes[limit-1].Range.End})
+	}
+	if len(f.c.routes.Gaps(covered)) > 0 {
+		f.checkRoutes(ctx, span, limit, false)
+		routes = f.c.routes.Span(span, limit)
+	}
+	return routes
 }

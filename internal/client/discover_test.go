@@ -41,7 +41,7 @@ func TestFindsAClusterThatHasMoved(t *testing.T) {
 			n.serve(listenAt(t, newAddress()), n.answerBatch)
 		}
 		for skip := 10; skip < 100; skip += 40 {
-			if _, err := c.fetchRoutes(testContext(t), keys.Span{}, 1, skip); err == nil {
+			if _, err := c.finder.fetchRoutes(testContext(t), keys.Span{}, 1, skip); err == nil {
 				return
 			}
 		}

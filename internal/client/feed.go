@@ -178,7 +178,7 @@ func (f *follower) resume(ctx context.Context, o WatchOptions) (ChangeBatch, err
 	}
 	o.After = from.Checkpoint
 	batch, err := f.begin(ctx, o)
-	if own := f.c.clusterID(); own != from.Cluster && (own != "" || err == nil) {
+	if own := f.c.identity.cluster(); own != from.Cluster && (own != "" || err == nil) {
 		return ChangeBatch{}, fmt.Errorf("%w: it names %.80q, and this is %q", ErrOtherCluster, from.Cluster, own)
 	}
 	return batch, err
@@ -196,7 +196,7 @@ func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, erro
 		if err != nil {
 			return ChangeBatch{}, err
 		}
-		o.After = (max(written, f.c.estimate())/feed.Grain + 1) * feed.Grain
+		o.After = (max(written, f.c.clock.estimate())/feed.Grain + 1) * feed.Grain
 	}
 	f.cursor = feed.After(o.After, f.span, o.Previous)
 	f.cursor.Fleeting = f.fleeting
@@ -209,12 +209,12 @@ func (f *follower) next(ctx context.Context) (ChangeBatch, error) {
 	f.last = nil
 	interval := feedInterval(f.ranges + f.skipped)
 	due := (f.cursor.Through()/interval + 1) * interval
-	for f.c.estimate() < due && f.c.lifetime.Err() == nil {
-		if !sleep.For(ctx, time.Duration(min(due-f.c.estimate(), interval))) {
+	for f.c.clock.estimate() < due && f.c.lifetime.Err() == nil {
+		if !sleep.For(ctx, time.Duration(min(due-f.c.clock.estimate(), interval))) {
 			return ChangeBatch{}, ctx.Err()
 		}
 	}
-	now := f.c.estimate()
+	now := f.c.clock.estimate()
 	return f.round(ctx, now/feedTick*feedTick, time.Duration(due-now+(feedInterval(f.ranges)-feedTick)*7/8))
 }
 
@@ -229,10 +229,10 @@ func (f *follower) round(ctx context.Context, latest int64, spread time.Duration
 	if r.Round = f.cursor.Begin(latest, r.fits); r.Behind {
 		spread = 0
 	}
-	began, asked := f.c.mono(), 0
+	began, asked := f.c.clock.mono(), 0
 	w := walk{c: f.c, width: math.MaxInt32, bytes: feedPageBytes, ask: r.read, take: func(keys.Span, *seampb.Response) bool { return true }}
 	w.pace = func() {
-		if early := began + spread*time.Duration(min(asked, f.ranges))/time.Duration(f.ranges+1) - f.c.mono(); early > time.Millisecond {
+		if early := began + spread*time.Duration(min(asked, f.ranges))/time.Duration(f.ranges+1) - f.c.clock.mono(); early > time.Millisecond {
 			sleep.For(ctx, early)
 		}
 		asked++
@@ -358,7 +358,7 @@ func (r *feedRound) release() {
 func (c *Client) SlowestFeed() (slowest *seampb.Feed) {
 	for key := range c.feeds.Range {
 		f := key.(*follower)
-		slowest = slowest.Slower(&seampb.Feed{Start: f.span.Start, End: f.span.End, Lag: max(c.estimate()-f.through.Load(), 0)})
+		slowest = slowest.Slower(&seampb.Feed{Start: f.span.Start, End: f.span.End, Lag: max(c.clock.estimate()-f.through.Load(), 0)})
 	}
 	return slowest
 }

@@ -38,7 +38,7 @@ func TestAFeedPassesTheLargestValueUnlessThePoolIsTight(t *testing.T) {
 
 func TestStalledFeedsLeaveMemoryToSpare(t *testing.T) {
 	const limit, feeds = 256 << 20, 10
-	c, pool := new(Client), memory.NewPool(limit, feeds)
+	c, pool := new(Client).joinParts(), memory.NewPool(limit, feeds)
 	var rounds []*feedRound
 	for range feeds {
 		r, size := &feedRound{c: c, account: pool.Open("client", false, func() {}, time.Now())}, int64(0)

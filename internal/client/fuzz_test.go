@@ -66,7 +66,7 @@ func FuzzRoutes(f *testing.F) {
 		c, _ := New(Config{Endpoints: []string{"a:1"}, Insecure: true})
 		defer c.Close()
 		c.connect = func(context.Context, string) (net.Conn, error) { return nil, errors.New("no network") }
-		c.learn(&resp)
+		c.finder.learn(&resp)
 		for _, options := range []readOptions{readOptionsOf(nil), readOptionsOf([]ReadOption{Recent()})} {
 			k := c.newCall(t.Context())
 			k.setRead(key, seampb.Read_GET, options)

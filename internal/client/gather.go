@@ -35,7 +35,7 @@ type gatherers struct {
 
 // ask has one of a round's gatherers run it, and reports whether the mark covers every range.
 func (g *gatherers) ask(ctx context.Context, r *markRound, meanwhile func()) (covered bool) {
-	lines, began := g.linesTo(r.c, r.gatherers), r.c.mono()
+	lines, began := g.linesTo(r.c, r.gatherers), r.c.clock.mono()
 	if g.named = nil; len(lines) == 0 { // so after a failure the next round asks who they are, and so hears the time
 		return false
 	}
@@ -57,7 +57,7 @@ func (g *gatherers) ask(ctx context.Context, r *markRound, meanwhile func()) (co
 				return false
 			}
 			r.c.nodes.learn(resp.Addresses)
-			g.named, g.took, r.mark = resp.HighWater.Gatherers, r.c.mono()-began, resp.HighWater.Mark
+			g.named, g.took, r.mark = resp.HighWater.Gatherers, r.c.clock.mono()-began, resp.HighWater.Mark
 			return true
 		}
 	}
@@ -143,7 +143,7 @@ func (c *Client) GatherMarks(ctx context.Context) (mark int64, covers bool) {
 
 func (g *gathering) run(c *Client) {
 	for {
-		time.Sleep(g.notBefore - c.mono())
+		time.Sleep(g.notBefore - c.clock.mono())
 		g.mu.Lock()
 		round := g.next
 		g.next, g.running = nil, round != nil
@@ -165,7 +165,7 @@ func (g *gathering) gather(c *Client) (mark int64, covered bool) {
 		return 0, false
 	}
 	c.nodes.learn(own.Addresses)
-	began, round := c.mono(), markRound{c: c, known: g.known, byParts: true}
+	began, round := c.clock.mono(), markRound{c: c, known: g.known, byParts: true}
 	if covered = round.run(ctx, func() {}); !covered { // the stores may have other addresses, which come with a new list
 		g.known = nil
 	}

@@ -66,7 +66,7 @@ func (cn *conn) track(k *call) {
 func (cn *conn) hedgeOverdue() {
 	var copies []*call
 	cn.mu.Lock()
-	h, now, passed := &cn.hedges, cn.n.c.mono(), 0
+	h, now, passed := &cn.hedges, cn.n.c.clock.mono(), 0
 	for _, read := range h.reads {
 		k := cn.pending.get(read.tag)
 		if k != nil && read.due > now {

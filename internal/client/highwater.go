@@ -140,7 +140,7 @@ func (k *call) goOnUncovered(u scan.Uncovered) {
 		k.finish(nil, u)
 		return
 	}
-	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
+	ctx, cancel := context.WithDeadline(k.ctx, k.c.clock.epoch.Add(k.deadline()))
 	defer cancel()
 	at, err := u.Fix(scanner{c: k.c, ctx: ctx, target: k.target}, keys.Only(read.Key))
 	if err != nil {
@@ -168,7 +168,7 @@ func (k *call) insistOnCover() {
 // endExpired returns the calls that may go on waiting.
 func endExpired(calls []*call) []*call {
 	return slices.DeleteFunc(calls, func(k *call) bool {
-		if k.expired(k.c.mono()) == nil {
+		if k.expired(k.c.clock.mono()) == nil {
 			return false
 		}
 		k.mu.Lock()
@@ -188,7 +188,7 @@ func (c *Client) attemptAll(calls []*call) {
 			b.submitLocal()
 		}
 		from = k.batch
-		b.attempt(k, c.mono())
+		b.attempt(k, c.clock.mono())
 	}
 	b.Flush()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -20,22 +21,25 @@ const (
 
 var errEndpointsDisagree = errors.New("the endpoints are in different clusters")
 
+// identity is which cluster a client belongs to.
+type identity struct{ id atomic.Pointer[string] }
+
 // recognize returns an error unless a node's cluster is the client's. The first
 // that it is shown becomes the client's, if it was configured with none.
-func (c *Client) recognize(cluster string) error {
+func (i *identity) recognize(cluster string) error {
 	if cluster == "" {
 		return errors.New(`the node is in no cluster yet: run "seam init", or check --join`)
 	}
-	c.cluster.CompareAndSwap(nil, &cluster)
-	if own := *c.cluster.Load(); cluster != own {
+	i.id.CompareAndSwap(nil, &cluster)
+	if own := *i.id.Load(); cluster != own {
 		return fmt.Errorf("the node is in cluster %s, not %s", cluster, own)
 	}
 	return nil
 }
 
-// clusterID is empty only until a node has answered, and never changes afterwards.
-func (c *Client) clusterID() string {
-	if id := c.cluster.Load(); id != nil {
+// cluster is empty only until a node has answered, and never changes afterwards.
+func (i *identity) cluster() string {
+	if id := i.id.Load(); id != nil {
 		return *id
 	}
 	return ""
@@ -45,7 +49,7 @@ func (c *Client) clusterID() string {
 // cluster. Its word stands if a second endpoint agrees, or if none that answers disagrees.
 func (n *node) checkSeconded(ctx context.Context, pong *seampb.ResponseBatch) (verdict error) {
 	c := n.c
-	if pong.Cluster == "" || c.cluster.Load() != nil {
+	if pong.Cluster == "" || c.identity.cluster() != "" {
 		return nil
 	}
 	others := slices.DeleteFunc(c.nodes.inOrder(0), func(other *node) bool { return other == n })
@@ -61,7 +65,7 @@ func (n *node) checkSeconded(ctx context.Context, pong *seampb.ResponseBatch) (v
 	}
 	opinions := make(chan opinion, len(others))
 	for _, other := range others {
-		go func() { opinions <- opinion{other.addr, c.ping(ctx, other.addr)} }()
+		go func() { opinions <- opinion{other.addr, c.nodes.ping(ctx, other.addr)} }()
 	}
 	for range others {
 		switch o := <-opinions; o.GetCluster() {
@@ -77,12 +81,12 @@ func (n *node) checkSeconded(ctx context.Context, pong *seampb.ResponseBatch) (v
 
 // ping returns a node's answer, or nil. It uses a link of its own, which ends with ctx. The
 // node's usual connection would not do, as it may be waiting for a second itself.
-func (c *Client) ping(ctx context.Context, addr string) *seampb.ResponseBatch {
-	link, err := c.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) { return c.connect(ctx, addr) })
+func (b *addressBook) ping(ctx context.Context, addr string) *seampb.ResponseBatch {
+	link, err := b.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) { return b.c.connect(ctx, addr) })
 	if err != nil {
 		return nil
 	}
-	pong, _, err := link.greet(c.mono)
+	pong, _, err := link.greet(b.c.clock.mono)
 	if err != nil {
 		return nil
 	}

@@ -35,7 +35,7 @@ func CloseIdle(ctx context.Context, c *Client, span keys.Span, since, through in
 	tally := idle.NewTally(span)
 	ctx, cancel := context.WithTimeout(ctx, longestIdleWait)
 	defer cancel()
-	voters := c.votersIn(ctx, span)
+	voters := c.finder.votersIn(ctx, span)
 	stores, awaited := c.nodes.stores(), 0
 	answers := make(chan *seampb.Idle, len(voters))
 	for _, id := range voters {
@@ -65,10 +65,10 @@ func CloseIdle(ctx context.Context, c *Client, span keys.Span, since, through in
 }
 
 // votersIn returns the stores to ask about a span, if any.
-func (c *Client) votersIn(ctx context.Context, span keys.Span) (stores []uint64) {
-	routes := c.firstRoutes(ctx, span, manyRanges)
+func (f *finder) votersIn(ctx context.Context, span keys.Span) (stores []uint64) {
+	routes := f.firstRoutes(ctx, span, manyRanges)
 	if len(routes) == manyRanges {
-		return c.allVoters(ctx)
+		return f.allVoters(ctx)
 	} else if len(routes) < fewRanges {
 		return nil
 	}
@@ -79,21 +79,8 @@ func (c *Client) votersIn(ctx context.Context, span keys.Span) (stores []uint64)
 	return slices.Compact(stores)
 }
 
-// firstRoutes asks a node only if the cache lacks some.
-func (c *Client) firstRoutes(ctx context.Context, span keys.Span, limit int) []*seampb.Route {
-	routes, covered := c.routes.Span(span, limit), span
-	if len(routes) == limit {
-		covered = span.Intersect(keys.Span{End: routes[limit-1].Range.End})
-	}
-	if len(c.routes.Gaps(covered)) > 0 {
-		c.checkRoutes(ctx, span, limit, false)
-		routes = c.routes.Span(span, limit)
-	}
-	return routes
-}
-
 func (s scanner) IdleAfter(span keys.Span) time.Duration {
-	if s.target.addr != "" || len(s.c.firstRoutes(s.ctx, span, scanRanges)) < scanRanges {
+	if s.target.addr != "" || len(s.c.finder.firstRoutes(s.ctx, span, scanRanges)) < scanRanges {
 		return 0
 	}
 	return scanIdleAfter
@@ -104,19 +91,19 @@ func (s scanner) Idle(span keys.Span, since, through int64) (idle.Runs, int) {
 	return tally.Runs(), tally.Ranges
 }
 
-func (c *Client) allVoters(ctx context.Context) []uint64 {
-	v := &c.voters
+func (f *finder) allVoters(ctx context.Context) []uint64 {
+	v := &f.voters
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if c.mono() < v.until {
+	if f.c.clock.mono() < v.until {
 		return v.stores
 	}
-	resp, err := c.askFirst(ctx, &seampb.RoutesRequest{Limit: 1, HighWater: new(uint64)}, 0)
+	resp, err := f.askFirst(ctx, &seampb.RoutesRequest{Limit: 1, HighWater: new(uint64)}, 0)
 	if err != nil {
 		return v.stores
 	}
-	c.learn(resp)
-	v.stores, v.until = nil, c.mono()+votersLast
+	f.learn(resp)
+	v.stores, v.until = nil, f.c.clock.mono()+votersLast
 	for _, set := range resp.HighWater.GetVoters().GetSets() {
 		v.stores = append(v.stores, set.Stores...)
 	}

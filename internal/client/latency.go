@@ -64,7 +64,7 @@ func (s *stopwatch) start(tag uint64, now, every time.Duration) bool {
 func (cn *conn) timeAnswer(tag uint64) {
 	if s := &cn.stopwatch; s.running && s.tag == tag && !cn.n.c.untimed {
 		s.running = false
-		trip := cn.n.c.mono() - s.began
+		trip := cn.n.c.clock.mono() - s.began
 		cn.n.latency.note(trip)
 		cn.watch.roundTrip = min(cn.watch.roundTrip, trip)
 	}

@@ -51,10 +51,10 @@ type link struct {
 	asked chan chan *seampb.RoutesResponse
 }
 
-func (c *Client) patience() time.Duration { return socket.Patience(len(c.nodes.stores())) }
+func (b *addressBook) patience() time.Duration { return socket.Patience(len(b.stores())) }
 
 // dial returns a link that ends with ctx.
-func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, error) {
+func (b *addressBook) dial(ctx context.Context, addr string, connect Dialer) (*link, error) {
 	raw, err := connect(ctx)
 	if err != nil {
 		return nil, err
@@ -62,7 +62,7 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 	context.AfterFunc(ctx, func() { raw.Close() })
 	under := socket.Wrap(raw)
 	nc := net.Conn(under)
-	if config := c.config.TLS; config != nil {
+	if config := b.c.config.TLS; config != nil {
 		if config.ServerName == "" {
 			config = config.Clone()
 			config.ServerName, _, _ = net.SplitHostPort(addr)
@@ -72,7 +72,7 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 			return nil, err
 		}
 		if nc = secure; config.VerifyConnection != nil {
-			go c.hangUpIfDistrusted(ctx, secure, config.VerifyConnection)
+			go b.hangUpIfDistrusted(ctx, secure, config.VerifyConnection)
 		}
 	}
 	under.MakeEager()
@@ -84,9 +84,9 @@ func (c *Client) dial(ctx context.Context, addr string, connect Dialer) (*link, 
 
 // hangUpIfDistrusted verifies an open connection again and again, as a certificate may be revoked at any time.
 // All connections do so together, since a node has hundreds.
-func (c *Client) hangUpIfDistrusted(ctx context.Context, conn *tls.Conn, verify func(tls.ConnectionState) error) {
+func (b *addressBook) hangUpIfDistrusted(ctx context.Context, conn *tls.Conn, verify func(tls.ConnectionState) error) {
 	state := conn.ConnectionState()
-	for sleep.For(ctx, verifyEvery-c.mono()%verifyEvery) {
+	for sleep.For(ctx, verifyEvery-b.c.clock.mono()%verifyEvery) {
 		if verify(state) != nil {
 			conn.NetConn().Close()
 			return

@@ -66,7 +66,7 @@ func (n *node) usable() bool {
 	if !n.down.Load() {
 		return true
 	}
-	if n.conn.Load() == nil && n.c.mono()-time.Duration(n.dialed.Load()) > redialAfter {
+	if n.conn.Load() == nil && n.c.clock.mono()-time.Duration(n.dialed.Load()) > redialAfter {
 		n.connection()
 	}
 	return false
@@ -94,7 +94,7 @@ func (n *node) connection() *conn {
 	cn := n.conn.Load()
 	if cn == nil {
 		cn = newConn(n)
-		n.dialed.Store(int64(n.c.mono()))
+		n.dialed.Store(int64(n.c.clock.mono()))
 		n.firstDialed.CompareAndSwap(0, max(n.dialed.Load(), 1))
 		n.conn.Store(cn)
 		go cn.run()
@@ -116,7 +116,7 @@ func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.R
 		resp, err = n.connection().routes(ctx, req)
 	}
 	if err == nil {
-		err = n.c.recognize(resp.Cluster)
+		err = n.c.identity.recognize(resp.Cluster)
 	}
 	if err == nil && resp.Ended {
 		err = seampb.ErrEnded
@@ -130,7 +130,7 @@ func (n *node) routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb.R
 func (n *node) markSilent(inTransit time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.clearBy = n.c.mono() + inTransit
+	n.clearBy = n.c.clock.mono() + inTransit
 }
 
 // markUp notes that a new connection was answered after roundTrip, and returns
@@ -142,7 +142,7 @@ func (n *node) markSilent(inTransit time.Duration) {
 func (n *node) markUp(roundTrip time.Duration) (earned time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	now := n.c.mono()
+	now := n.c.clock.mono()
 	if now-n.earnedAt > earnedLasts {
 		n.earned = 0
 	}

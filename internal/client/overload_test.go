@@ -26,13 +26,13 @@ func TestRefusedTransactionIsSentOnlyAFewTimes(t *testing.T) {
 func TestLongPauseEndsSoonAfterItsCallerHasGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := new(call)
-		c, ended := &Client{epoch: time.Now(), lifetime: t.Context()}, make(chan error)
+		c, ended := (&Client{lifetime: t.Context()}).joinParts(), make(chan error)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		k.c, k.ctx, k.last, k.done = c, ctx, errHeld, func(_ Result, err error) { ended <- err }
 		k.rest(maxRefusedPause)
 		cancel()
-		if err := <-ended; !errors.Is(err, context.Canceled) || c.mono() > maxHold {
-			t.Errorf("after %v it ended with %v", c.mono(), err)
+		if err := <-ended; !errors.Is(err, context.Canceled) || c.clock.mono() > maxHold {
+			t.Errorf("after %v it ended with %v", c.clock.mono(), err)
 		}
 	})
 }
@@ -48,7 +48,7 @@ func TestTransactionsWaitTogetherForACoordinator(t *testing.T) {
 		if _, err := c.Transact(t.Context(), new(seampb.Txn)); err != nil {
 			t.Fatal(err)
 		}
-		only, ended := c.coordinator(c.mono(), 0), make(chan error, patient+1)
+		only, ended := c.candidates.choose(c.clock.mono(), 0), make(chan error, patient+1)
 		only.unfitUntil.Store(int64(time.Hour))
 		done := func(_ *seampb.TxnResult, err error) { ended <- err }
 		for range patient {
@@ -73,7 +73,7 @@ func TestTransactionsWaitTogetherForACoordinator(t *testing.T) {
 }
 
 func TestHeldCallKeepsItsPlaceWhileItsRouteStands(t *testing.T) {
-	c := &Client{lifetime: t.Context(), routes: directory.New(), config: setup{Config: Config{Timeout: time.Hour}}}
+	c := (&Client{lifetime: t.Context(), routes: directory.New(), config: setup{Config: Config{Timeout: time.Hour}}}).joinParts()
 	c.routes.Learn(&seampb.Route{Range: &seampb.Descriptor{Id: 1, Generation: 1}, Leader: 1, Term: 1})
 	held := func(ctx context.Context) *call {
 		return &call{callState: callState{c: c, ctx: ctx, target: target{leader: true}, route: c.routes.Lookup(nil)}}
@@ -94,7 +94,7 @@ func TestHeldCallKeepsItsPlaceWhileItsRouteStands(t *testing.T) {
 func TestRefusedBacklogIsRetriedAtAPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlog = 10_000
-		c := &Client{epoch: time.Now(), lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Hour}}}
+		c := (&Client{lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Hour}}}).joinParts()
 		refuse := func(ctx context.Context) {
 			k := &call{callState: callState{c: c, ctx: ctx, refusals: 1, finished: true}} // so that its turn ends it
 			if err := k.pauseForOverload(); err != nil {

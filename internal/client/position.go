@@ -36,5 +36,5 @@ func ParsePosition(text string) (Position, error) {
 
 // PositionAt returns the position of a checkpoint in the client's cluster.
 func PositionAt(c *Client, checkpoint int64) string {
-	return Position{checkpoint, c.clusterID()}.String()
+	return Position{checkpoint, c.identity.cluster()}.String()
 }

@@ -43,7 +43,7 @@ func (cn *conn) ask(q *inquiry, sender *Batch) bool {
 	if cn.closed != nil || !cn.open || cn.unsent() >= maxQueueBytes {
 		return false
 	}
-	qs, now := &cn.questions, cn.n.c.mono()
+	qs, now := &cn.questions, cn.n.c.clock.mono()
 	if qs.asked = append(qs.asked, asking{q, now}); len(qs.asked) == 1 {
 		qs.owedSince.Store(int64(now))
 	}
@@ -75,7 +75,7 @@ func (qs *questions) answered(askers []*inquiry, words []*seampb.Word, c *Client
 		askers = append(askers, qs.asked[i].by)
 	}
 	usual := qs.usual.Load()
-	qs.usual.Store(max(usual+(int64(c.mono()-qs.asked[0].at)-usual)/delayMemory, 1))
+	qs.usual.Store(max(usual+(int64(c.clock.mono()-qs.asked[0].at)-usual)/delayMemory, 1))
 	var oldest time.Duration
 	if qs.asked = slices.Delete(qs.asked, 0, len(words)); len(qs.asked) > 0 {
 		oldest = qs.asked[0].at

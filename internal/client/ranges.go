@@ -126,7 +126,7 @@ func (c *Client) Ranges(ctx context.Context, start, end []byte) ([]Range, error)
 	}
 	routes := newest.Span(span, 0)
 	if slices.ContainsFunc(routes, c.lacksAddress) {
-		c.checkRoutes(ctx, span, walkRoutes, false)
+		c.finder.checkRoutes(ctx, span, walkRoutes, false)
 	}
 	ranges := make([]Range, len(routes))
 	for i, route := range routes {
@@ -189,7 +189,7 @@ func (c *Client) changeRange(ctx context.Context, op *seampb.RangeOp) (Range, er
 		return Range{}, err
 	}
 	if c.lacksAddress(info.Route) {
-		c.checkRoutes(ctx, info.Route.Range.Span(), walkRoutes, false)
+		c.finder.checkRoutes(ctx, info.Route.Range.Span(), walkRoutes, false)
 	}
 	return c.rangeOf(info), nil
 }

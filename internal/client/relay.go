@@ -30,9 +30,9 @@ const (
 )
 
 // endOfRun returns the first cached boundary from key on at which a run begins, or end.
-func (c *Client) endOfRun(key, end []byte) []byte {
+func (f *finder) endOfRun(key, end []byte) []byte {
 	for len(key) > 0 && keys.Before(key, end) {
-		route := c.routes.Lookup(key)
+		route := f.c.routes.Lookup(key)
 		if route == nil || crc32.ChecksumIEEE(key)%meanRun == 0 {
 			return key
 		}
@@ -56,7 +56,7 @@ func (s scanner) Wide(span keys.Span) bool {
 		}
 	}
 	if len(s.Routes(span, meanRun)) < meanRun {
-		s.c.checkRoutes(s.ctx, span, meanRun, false)
+		s.c.finder.checkRoutes(s.ctx, span, meanRun, false)
 	}
 	return len(s.Routes(span, meanRun)) == meanRun
 }

@@ -106,7 +106,7 @@ func (c *Client) follow(ctx context.Context, key []byte, id WriteOption) (Reques
 			return RequestStatus{State: piece.State, Timestamp: max(deleted, piece.Timestamp)}, nil
 		}
 		// A piece that is as old as this one may have been forgotten, which only a date shows.
-		id.requestID, id.date = nextPieceID(id.requestID, key, piece.Timestamp), cmp.Or(id.date, min(piece.Timestamp, c.estimate()))
+		id.requestID, id.date = nextPieceID(id.requestID, key, piece.Timestamp), cmp.Or(id.date, min(piece.Timestamp, c.clock.estimate()))
 		key, deleted = piece.Resume, max(deleted, piece.Timestamp)
 	}
 }
@@ -150,7 +150,7 @@ func (k *call) repeatIfRecorded(refusal error) {
 		return
 	}
 	k.mu.Unlock()
-	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
+	ctx, cancel := context.WithDeadline(k.ctx, k.c.clock.epoch.Add(k.deadline()))
 	defer cancel()
 	switch first, err := k.c.askStatus(ctx, key, id); {
 	case err != nil:
@@ -161,7 +161,7 @@ func (k *call) repeatIfRecorded(refusal error) {
 		k.finish(nil, fmt.Errorf("%w: %s", ErrForgotten, seampb.WhyForgotten))
 	default:
 		k.mu.Lock()
-		k.req.Write.Date = min(first.Timestamp, k.c.estimate())
+		k.req.Write.Date = min(first.Timestamp, k.c.clock.estimate())
 		k.mu.Unlock()
 		k.attempt()
 	}

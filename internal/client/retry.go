@@ -118,7 +118,7 @@ func (k *call) judge(e *seampb.Error) (again bool, err error) {
 		k.turn++
 	}
 	if k.turn > eagerReplicas {
-		k.c.searchSoon(k.req.Key()) // no known replica helps: the range may have moved
+		k.c.finder.searchSoon(k.req.Key()) // no known replica helps: the range may have moved
 	}
 	switch {
 	case k.route == nil, k.target.leader && k.req.RangeOp == nil && e.Code != seampb.Error_BAD_BIRTH:
@@ -140,7 +140,7 @@ func (k *call) noteHindered() {
 // pauseForOverload passes the call on to a timer, or returns the error that ends it.
 // Under overload most calls end here, and a timer for each would overload the client too.
 func (k *call) pauseForOverload() error {
-	now := k.c.mono()
+	now := k.c.clock.mono()
 	if reason := k.expired(now); reason != nil {
 		return k.giveUp(reason)
 	}
@@ -155,7 +155,7 @@ func (k *call) pauseForOverload() error {
 func (k *call) rest(pause time.Duration) {
 	nap := min(pause, maxHold)
 	time.AfterFunc(nap, func() {
-		if pause > nap && k.expired(k.c.mono()) == nil {
+		if pause > nap && k.expired(k.c.clock.mono()) == nil {
 			k.rest(pause - nap)
 		} else {
 			k.c.overloaded.attempt(k)
@@ -183,7 +183,7 @@ func (k *call) verdict(e *seampb.Error) error {
 		} else if late {
 			k.redated = true
 		}
-		t, now := k.req.Txn.GetTxn(), max(k.c.estimate(), k.c.clock.floor.Load())
+		t, now := k.req.Txn.GetTxn(), max(k.c.clock.estimate(), k.c.clock.floor.Load())
 		if ahead := time.Duration(max(k.req.Write.GetDate(), t.GetDate()) - now); ahead > maxDateAhead && !t.GetGenerated() && !k.retry.InDoubt() {
 			err := invalid("the request ID's date is ahead of the cluster's clock by %v", ahead.Round(time.Second))
 			if t == nil { // a range judges a write's date before it looks for its record
@@ -234,7 +234,7 @@ func (t *turns) attempt(k *call) {
 	}
 	c := k.c
 	for t.running = true; len(t.waiting) > 0; {
-		due := t.takeDue(c.mono())
+		due := t.takeDue(c.clock.mono())
 		t.mu.Unlock()
 		if attemptAll(due); len(due) == 0 {
 			time.Sleep(checkEvery)
@@ -306,7 +306,7 @@ func (ss *stalls) tick(s *stall) {
 		return
 	}
 	var out []*call
-	now, kept, scouted := s.c.mono(), s.waiting[:0], false
+	now, kept, scouted := s.c.clock.mono(), s.waiting[:0], false
 	for _, k := range s.waiting {
 		switch {
 		case k.expired(now) != nil:

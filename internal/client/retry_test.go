@@ -179,14 +179,14 @@ func TestOverloadedCallEndsByItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := new(call)
 		const limit = 20 * time.Millisecond
-		c := &Client{epoch: time.Now(), lifetime: t.Context(), routes: directory.New()}
+		c := (&Client{lifetime: t.Context(), routes: directory.New()}).joinParts()
 		ended := make(chan error)
 		k.c, k.ctx = c, briefly(t, limit)
 		k.setWrite(key, &seampb.Mutation{}, WriteOption{})
 		k.failures, k.done = 10, func(_ Result, err error) { ended <- err }
 		k.failed(&seampb.Error{Code: seampb.Error_OVERLOADED, Message: "busy"})
-		if err := <-ended; !errors.Is(err, ErrOverloaded) || !errors.Is(err, context.DeadlineExceeded) || c.mono() > 2*limit {
-			t.Errorf("after %v it ended with %v", c.mono(), err)
+		if err := <-ended; !errors.Is(err, ErrOverloaded) || !errors.Is(err, context.DeadlineExceeded) || c.clock.mono() > 2*limit {
+			t.Errorf("after %v it ended with %v", c.clock.mono(), err)
 		}
 	})
 }

@@ -46,7 +46,7 @@ func (k *call) bequeathRetries(answered bool) {
 	}
 	until := k.sent
 	if !answered {
-		until = k.c.mono()
+		until = k.c.clock.mono()
 	}
 	spent, own := k.retryTime, int64(until-k.began)
 	for old := spent.Load(); own > old && !spent.CompareAndSwap(old, own); {

@@ -27,8 +27,8 @@ func (k *call) pick() (*node, *seampb.Error) {
 		k.route = c.routes.Lookup(key)
 	}
 	if k.routed = false; k.route == nil {
-		c.searchSoon(key)
-		return nil, c.stranded(errNoRoute)
+		c.finder.searchSoon(key)
+		return nil, c.finder.stranded(errNoRoute)
 	}
 	stores := c.nodes.stores()
 	turn := k.turn
@@ -43,8 +43,8 @@ func (k *call) pick() (*node, *seampb.Error) {
 
 	chosen, next := k.choose(turn)
 	if chosen.node == nil {
-		c.searchSoon(key)
-		return nil, c.stranded(errNoAddress)
+		c.finder.searchSoon(key)
+		return nil, c.finder.stranded(errNoAddress)
 	}
 	if k.store = chosen.id; next.id != chosen.id && k.isFollowerGet() {
 		k.fallback = fallbackOf(chosen.node, next.node)
@@ -73,7 +73,7 @@ func (k *call) choose(turn int) (chosen, next choice) {
 		case !ok:
 			// The address may be unknown to all, and a follower can be done without.
 			if m.Store == k.route.Leader || k.spin%64 == 0 {
-				k.c.searchSoon(k.req.Key())
+				k.c.finder.searchSoon(k.req.Key())
 			}
 		case !m.Learner && s.node.usable() && !k.target.from.excepts(m.Store):
 			choices = append(choices, choice{store: s, id: m.Store})
@@ -114,7 +114,7 @@ func (k *call) learnFromSuccess() {
 		k.c.routes.Learn(route)
 	}
 	if k.scout && k.req.Txn != nil {
-		k.c.candidates.standIns.note(k.route.Range.Id, k.coordinator, k.c.mono())
+		k.c.candidates.standIns.note(k.route.Range.Id, k.coordinator, k.c.clock.mono())
 	}
 	if k.scout {
 		k.c.stalls.release(k.route)

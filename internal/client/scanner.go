@@ -74,11 +74,13 @@ func (s scanner) Routes(span keys.Span, limit int) []*seampb.Route {
 	return s.c.routes.Span(span, limit)
 }
 func (s scanner) Head(span keys.Span, limit int) []*seampb.Route {
-	return s.c.firstRoutes(s.ctx, span, limit)
+	return s.c.finder.firstRoutes(s.ctx, span, limit)
 }
-func (s scanner) Tail(span keys.Span, ranges int) keys.Span { return s.c.tail(s.ctx, span, ranges) }
+func (s scanner) Tail(span keys.Span, ranges int) keys.Span {
+	return s.c.finder.tail(s.ctx, span, ranges)
+}
 
-func (s scanner) Now() int64     { return s.c.estimate() }
+func (s scanner) Now() int64     { return s.c.clock.estimate() }
 func (s scanner) Random() uint64 { return rand.Uint64() }
 
 // Transact lends no limited caller the node's right to lock.

@@ -29,7 +29,7 @@ func (k *call) spill() {
 	k.mu.Unlock()
 
 	k.learnFromSuccess()
-	ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
+	ctx, cancel := context.WithDeadline(k.ctx, k.c.clock.epoch.Add(k.deadline()))
 	k.c.transact(ctx, plan.Spill(w), k.asked, func(result *seampb.TxnResult, err error) {
 		if cancel(); err != nil {
 			k.finish(nil, err)
@@ -51,7 +51,7 @@ func (k *call) repeatIfSpilled(forgotten error) {
 	}
 	k.mu.Unlock()
 	if id != nil {
-		ctx, cancel := context.WithDeadline(k.ctx, k.c.epoch.Add(k.deadline()))
+		ctx, cancel := context.WithDeadline(k.ctx, k.c.clock.epoch.Add(k.deadline()))
 		defer cancel()
 		if first, _ := k.c.askStatus(ctx, id, WriteOption{}); first.GetState() == RequestApplied || first.GetState() == RequestDeclined {
 			k.spill()

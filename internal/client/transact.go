@@ -46,7 +46,7 @@ func (c *Client) Transact(ctx context.Context, txn *seampb.Txn) (result *seampb.
 
 // GoTransact is to [Client.Transact] what [Client.Go] is to [Client.Do].
 func (c *Client) GoTransact(ctx context.Context, t *seampb.Txn, done func(*seampb.TxnResult, error)) {
-	c.transact(ctx, t, c.mono(), done)
+	c.transact(ctx, t, c.clock.mono(), done)
 }
 
 // transact sends a transaction for which its caller asked at some time. Those of concurrent callers share packets, and their coordinator's batches.
@@ -74,7 +74,7 @@ func (c *Client) transact(ctx context.Context, t *seampb.Txn, asked time.Duratio
 	}
 	k := c.newCall(ctx)
 	if k.req.Txn, k.asked = &both.TxnRequest, asked; t.Asked != 0 {
-		k.asked -= time.Duration(max(c.estimate()-t.Asked, 0))
+		k.asked -= time.Duration(max(c.clock.estimate()-t.Asked, 0))
 	}
 	k.step = func(resp *seampb.Response, err error) { done(resp.GetResult(), err) }
 	k.start()
@@ -100,8 +100,8 @@ var errNoCoordinator = &seampb.Error{}
 func (k *call) pickCoordinator() (*node, *seampb.Error) {
 	if k.coordinator, k.req.Txn.Spread = k.besideRange(), false; k.coordinator != nil {
 		return k.coordinator, nil
-	} else if k.coordinator = k.c.coordinator(k.sent, k.turn); k.coordinator == nil {
-		return nil, k.c.stranded(errNoCoordinator)
+	} else if k.coordinator = k.c.candidates.choose(k.sent, k.turn); k.coordinator == nil {
+		return nil, k.c.finder.stranded(errNoCoordinator)
 	} else if n := k.spreadTo(); n != nil {
 		k.coordinator, k.req.Txn.Spread = n, true
 	}
@@ -119,7 +119,7 @@ func (k *call) prepareTxn() {
 	req.SurveyTimeout = int64(left - min(left/10, answerTime))
 	req.Timeout = min(int64(firstTurn<<k.overdue), req.SurveyTimeout)
 	if t := req.Txn; !k.retry.InDoubt() && !k.redated {
-		if t.Asked = max(k.c.estimate()-t.Age, 1); t.Generated {
+		if t.Asked = max(k.c.clock.estimate()-t.Age, 1); t.Generated {
 			t.Date = t.Asked + t.Age
 		}
 	}
@@ -130,7 +130,7 @@ const unknownToRelease03 = "a check has no condition, or an unknown target or re
 
 // judgeTxn is judge for a transaction.
 func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
-	req, now := k.req.Txn, k.c.mono()
+	req, now := k.req.Txn, k.c.clock.mono()
 	if e.Message == unknownToRelease03 {
 		e = &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.WhyNotUpgraded}
 	}
@@ -165,7 +165,7 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 	}
 	switch {
 	case e == errNoCoordinator:
-		k.c.awaitCoordinator(k)
+		k.c.candidates.await(k)
 		return false, nil
 	case e.Unfit && k.failures <= eagerReplicas:
 		return true, nil
@@ -176,7 +176,7 @@ func (k *call) judgeTxn(e *seampb.Error) (again bool, err error) {
 			return k.awaitRange(now), nil
 		}
 		k.scout = false
-		k.c.searchSoon(e.WaitsFor)
+		k.c.finder.searchSoon(e.WaitsFor)
 	case timedOut && left <= answerTime: // another attempt would only be left in doubt
 		pause = max(left, 0) + pastDeadline
 	case timedOut:

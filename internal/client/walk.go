@@ -139,7 +139,7 @@ func (w *walk) finishPiece(ctx context.Context, piece keys.Span, resp *seampb.Re
 		}
 		if piece = left[0]; !resp.More {
 			// A boundary that the cache lacks: there may be many more.
-			for w.c.checkRoutes(ctx, piece, walkRoutes, w.reverse); len(left) > 0 && err == nil; left = left[1:] {
+			for w.c.finder.checkRoutes(ctx, piece, walkRoutes, w.reverse); len(left) > 0 && err == nil; left = left[1:] {
 				err = w.run(ctx, left[0])
 			}
 			return err
@@ -148,23 +148,6 @@ func (w *walk) finishPiece(ctx context.Context, piece keys.Span, resp *seampb.Re
 			return err
 		}
 	}
-}
-
-// checkRoutes brings so many of a span's cached routes up to date, if that is quick.
-func (c *Client) checkRoutes(ctx context.Context, span keys.Span, limit int, fromEnd bool) {
-	ctx, cancel := context.WithTimeout(ctx, walkRoutesWait)
-	defer cancel()
-	_, _ = c.ask(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: uint32(limit), FromEnd: fromEnd}, 0) // routes only make a walk faster
-}
-
-// tail returns the part of a span that seems to be in its last so many ranges.
-func (c *Client) tail(ctx context.Context, span keys.Span, ranges int) keys.Span {
-	tail, known := c.routes.Tail(span, ranges)
-	if !known {
-		c.checkRoutes(ctx, span, min(max(ranges, trustedRoutes), walkRoutes), true)
-		tail, _ = c.routes.Tail(span, ranges)
-	}
-	return tail
 }
 
 // A cutter cuts a span at the cached boundaries of ranges.
@@ -189,10 +172,10 @@ func (ct *cutter) next(ctx context.Context) keys.Span {
 
 func (ct *cutter) cut(ctx context.Context) keys.Span {
 	if ct.count++; ct.count%walkRoutes == trustedRoutes && !ct.trusting {
-		ct.c.checkRoutes(ctx, ct.rest, walkRoutes, ct.reverse)
+		ct.c.finder.checkRoutes(ctx, ct.rest, walkRoutes, ct.reverse)
 	}
 	if ct.reverse {
-		piece := ct.c.tail(ctx, ct.rest, 1)
+		piece := ct.c.finder.tail(ctx, ct.rest, 1)
 		ct.rest.End, ct.done = piece.Start, bytes.Equal(piece.Start, ct.rest.Start)
 		return piece
 	}
@@ -201,7 +184,7 @@ func (ct *cutter) cut(ctx context.Context) keys.Span {
 		piece = piece.Intersect(route.Range.Span())
 	}
 	if ct.relayed && ct.count >= trustedRoutes && len(ct.c.nodes.stores()) > relayAbove {
-		piece.End = ct.c.endOfRun(piece.End, ct.rest.End)
+		piece.End = ct.c.finder.endOfRun(piece.End, ct.rest.End)
 	}
 	ct.rest.Start, ct.done = piece.End, bytes.Equal(piece.End, ct.rest.End)
 	return piece

@@ -84,10 +84,10 @@ func (cn *conn) heard(batch *arrival) {
 	w, asked := &cn.watch, longAgo
 	if n := len(batch.answers); n > 0 {
 		if k := batch.answers[n-1].k; k != nil {
-			asked, w.roundTrip = k.sent, min(w.roundTrip, cn.n.c.mono()-k.sent)
+			asked, w.roundTrip = k.sent, min(w.roundTrip, cn.n.c.clock.mono()-k.sent)
 		}
 	}
-	cn.n.c.observeClock(batch.Now, asked)
+	cn.n.c.clock.observe(batch.Now, asked)
 	w.slack = max(w.slack, min(2*(w.quiet-pingAfter-w.roundTrip), maxSlack))
 	w.owed, w.quiet = false, 0
 	if batch.Cluster != "" {
@@ -132,7 +132,7 @@ func (w *watch) takePing() bool {
 // check runs on the watch's timer.
 func (cn *conn) check() {
 	cn.mu.Lock()
-	now := cn.n.c.mono()
+	now := cn.n.c.clock.mono()
 	refused := cn.windows.age(now, now-cn.watch.checked)
 	cn.watch.checked = now
 	calls, failure, reason := cn.inspect()
@@ -175,7 +175,7 @@ func (cn *conn) inspect() (calls []*call, failure *seampb.Error, reason error) {
 	if w.timer.Reset(checkEvery); len(cn.queue.bytes) > 0 {
 		cn.wakeWriter() // a Batch may be slow to flush, and the node is not to be blamed
 	}
-	now := cn.n.c.mono()
+	now := cn.n.c.clock.mono()
 	if cn.open {
 		w.noteBytes(cn.link.socket.Received(), cn.link.amidFrame(), now)
 	}

@@ -59,7 +59,7 @@ func TestReadsEarnNothingWhileWritesAreHeld(t *testing.T) {
 }
 
 func TestManyCallsAreLookedOverWhenOneIsDue(t *testing.T) {
-	c := &Client{lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Second}}}
+	c := (&Client{lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Second}}}).joinParts()
 	cn := new(conn)
 	canceled, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -107,7 +107,7 @@ func TestCallsThatWaitHoldBackOnlyTheirOwnCallers(t *testing.T) {
 
 // However slow a range's disks are, some attempt of a call that has the time is waited for long enough.
 func TestEachUnansweredAttemptGivesTheNextOneLonger(t *testing.T) {
-	c := &Client{lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Hour}}}
+	c := (&Client{lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Hour}}}).joinParts()
 	k := &call{callState: callState{c: c, ctx: t.Context()}}
 	for _, limit := range []time.Duration{attemptTimeout, 2 * attemptTimeout, 4 * attemptTimeout} {
 		cn := new(conn)

@@ -127,7 +127,7 @@ func (k *call) claimed(answer *seampb.Response) {
 	}
 	q.mu.Lock()
 	q.tally.Claimed(answer.Claim)
-	q.waiting, q.answer, q.patience = k, answer, 2*max(k.c.mono()-k.sent, q.usual)+witnessGrace
+	q.waiting, q.answer, q.patience = k, answer, 2*max(k.c.clock.mono()-k.sent, q.usual)+witnessGrace
 	q.decide()
 }
 
@@ -151,11 +151,11 @@ func (q *inquiry) decide() {
 		q.letGo()
 		k.finish(answer, nil)
 	case witness.Short:
-		k.c.searchSoon(k.route.Range.Start) // the witness may have left the range
+		k.c.finder.searchSoon(k.route.Range.Start) // the witness may have left the range
 		q.moveOn()
 	default:
 		if q.timer == nil {
-			q.giveUpIn(q.patience - (k.c.mono() - k.sent))
+			q.giveUpIn(q.patience - (k.c.clock.mono() - k.sent))
 		}
 		q.mu.Unlock()
 	}
