@@ -22,7 +22,7 @@ Both have the same records, and see the same files. These ways to go on were wei
 | Write a full backup and record no fork, but keep prunes from the older files | A restore of the latest time gives a drill's state. |
 | Write a full backup, and record the fork as well | `seam backup` succeeds, but restores and prunes still refuse. A real cluster that still runs ef3e152a knows no forks, so it restores a rehearsal's backup, and prunes its own. |
 
-The file may name any later time, and ef3e152a ignores it. So [the upgrade's steps](../../docs/upgrading.md#places-whose-backups-were-stopped) have it made beforehand. On three real nodes, no backup then failed.
+The file may name any later time, and ef3e152a ignores it. So [the upgrade's steps](../../docs/upgrading-older.md#places-whose-backups-were-stopped) have it made beforehand. On three real nodes, no backup then failed.
 
 **Release 0.4 changes nothing here.** It ends support for nodes of 0.2, but the missing fact is in what 0.2 left on disk, so the two clusters above still look alike.
 

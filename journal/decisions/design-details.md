@@ -445,7 +445,7 @@ table of nodes is a line for each group of ranges that fall short for one reason
 | full | It serves reads and deletes, but most of its disks are too full for new data. | `seam_cluster_ranges_full` |
 | under-replicated | It serves, with fewer voters than [it should have](../../docs/operations.md#five-replicas) that work and are up to date. While a voter is being replaced, that is asked of both the old voters and the new. | `seam_cluster_ranges_under_replicated` |
 | badly spread | Its replicas share a zone or a machine, though the cluster has others. Nodes that are down count until you remove them. | `seam_cluster_ranges_badly_spread` |
-| in doubt | It serves, but a request ID that has no record gets "outcome unknown", after a [salvage](../../docs/salvage.md) or an [upgrade](../../docs/upgrading.md#after-an-earlier-recovery). `seam doubt` lists and clears the spans. | none |
+| in doubt | It serves, but a request ID that has no record gets "outcome unknown", after a [salvage](../../docs/salvage.md) or an [upgrade](../../docs/upgrading-older.md#after-an-earlier-recovery). `seam doubt` lists and clears the spans. | none |
 
 Each metric has an alert, and the console lists the same findings. Beyond 30 nodes these metrics may be old by 50 ms for each further node. While links fail in turn, the unavailable ranges differ from one moment to the next.
 

@@ -212,7 +212,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P62 | A node always starts with the same command line, on a current, old or empty folder. Addresses may change or pass to other nodes, so long as `--join` leads to some node. | faults `wipe`, `restore`, `swap-folders`, `reuse-address` |
 | P64 | Certificates are renewed, and their authority replaced, with no restart. A node can go back to the old program until `seam upgrade`, and the cluster's version never falls. | `upgrade`; *`TestRenewalNeedsNoRestart`* |
 | P65 | Each split and merge is counted once. The metrics are there even when they are 0, and while the disk hangs. | nothing yet |
-| P77 | Every release opens the folders of 9dd52c34, with every key, version and request ID, even if the nodes were killed or the power fails meanwhile. But the repeat of a transaction from [before a recovery in place](../../docs/upgrading.md#after-an-earlier-recovery) gets "outcome unknown". | *`TestOldFoldersOpenWhole`*, *`TestPowerCutDuringAnUpgradeIsHarmless`* |
+| P77 | Every release opens the folders of 9dd52c34, with every key, version and request ID, even if the nodes were killed or the power fails meanwhile. But the repeat of a transaction from [before a recovery in place](../../docs/upgrading-older.md#after-an-earlier-recovery) gets "outcome unknown". | *`TestOldFoldersOpenWhole`*, *`TestPowerCutDuringAnUpgradeIsHarmless`* |
 | P79 | A rolling restart behind a proxy fails no call. A node serves on if nobody reads its log. | *`TestRollingRestartsBehindAProxyFailNoCall`*, *`TestNodeOutlivesTheReaderOfItsLog`* |
 | P177 | Writes resume within 5 s of a node's unannounced death, and usually within 1 s. | `failover`, which is not in the script |
 | P178 | The tutorial's commands print what it shows, and the reference has every command, setting, metric and error. | *`TestTutorial`*, *`TestReference…`* |
