@@ -87,3 +87,33 @@ func TestBackupsOfCopiesThatWroteFirstAreNotRestoredUnasked(t *testing.T) {
 	}
 	s.restores(dir, "a", "drill")
 }
+
+// The first copy's manifest lands only after the second has written and looked again, so neither records a fork.
+func TestRestoreAsksAboutARivalThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	dir := t.TempDir()
+	s.ok("put", "a", "100")
+	s.backup(dir)
+	shared := s.stretches(dir)[0].To
+	var rival string
+	drill(t, c, s, func() {
+		s.ok("put", "a", "first")
+		s.backup(dir)
+		manifests, _ := filepath.Glob(filepath.Join(dir, "manifest-*"))
+		rival = manifests[len(manifests)-1]
+		must(t, os.Remove(rival))
+	})
+	s.ok("put", "a", "second")
+	s.backup(dir)
+	must(t, os.WriteFile(rival, []byte("damaged"), 0o600))
+
+	const why = "two copies of the cluster"
+	s.fails(1, why, "restore", "--from", dir, "--prefix", "a", "--as", "b")
+	_, fresh := startCluster(t, local.Config{Nodes: 1})
+	fresh.fails(1, why, "restore", "--from", dir)
+	fresh.restore(dir, "--at", shared)
+	fresh.prints("100\n", "get", "a")
+	must(t, os.Remove(rival))
+	s.restores(dir, "a", "second")
+}

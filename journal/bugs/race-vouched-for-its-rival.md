@@ -17,6 +17,32 @@ If that one is lost, it is a stranger if the cluster was signing the place's bac
 
 **Weighed, and not built.** A round that loses a race could delete its manifest. That fails on a crash, and in a bucket that allows no deletes. A restore could judge archived manifests by their names too, but a wrong guess would then refuse it in a disaster.
 
-**What is left.** A name says less than a manifest. After a stop of the job, an archived rival still passes if it was the place's very first backup, if the drill was also following to another place, or if the drill's manifest is archived too and its node has not restarted. So does one that two of the drill's manifests follow, as [a later review](../reviews/attack-on-marks-and-keepers.md) found. The manual says to delete the drill's manifest.
+**What that left.** After a stop of the job, an archived rival still passed if it was the place's very first backup, if the drill was also following to another place, if the drill's manifest was archived too, or if two of the drill's manifests followed it, as [a later review](../reviews/attack-on-marks-and-keepers.md) found.
+And no job had to go on at all: a restore passed over any manifest that it could not read.
 
-**The test** is `TestManifestOfARaceDoesNotVouchForItsRival`. The mutants are `race-vouches-for-an-archived-rival` and `new-job-forgets-a-race`.
+## The second fix
+
+Each of those was a guess at what the author of a manifest had seen. A manifest now says so: `accepted` is the newest time that its round had found to be the cluster's before it wrote.
+One rule then serves both sides, and `lastRaced`, `Skipped` and `BeganAt` are gone:
+
+- **A restore, a prune and a standby** take a manifest that they cannot read for a rival if it lies between another's `accepted` and its time, or if its changes overlap that one's, unless a recorded round has just its time.
+- **A new job** goes back from the newest manifest until it reaches a time that one of its own had accepted, and judges each on the way. A round that is still under way, or has another name for the place, no longer vouches for anything.
+
+The earlier worry, that a wrong guess refuses a restore in a disaster, weighs less than a silent choice: `--past-fork` overrides the refusal, and the guess is gone.
+A full backup of 0.2 or 0.3 has no such field. Its reader goes by the place's round before, as its authors have it.
+
+Writing the tests first found two cases that nobody had listed: a job that kept its full round after the race, and one that was started again under another name for the place.
+
+| weighed, and not built | why not |
+| --- | --- |
+| A mark of intent before each look, so that at most one copy ever writes | It closes only future races, not a place that is synced back or that 0.3 wrote. It costs two more calls a round, and a mark that a killed owner leaves could fork a sound place. |
+| A conditional write of "the next after T" | Some S3 servers ignore the condition. |
+| The author in the manifest's name | 0.3 could not list such a place during an upgrade. |
+
+**The cost.** If a job has been stopped, and the place's newest full backup is archived too, then the cluster must have a record of each archived run before it. Otherwise it needs a new place.
+
+**The edge of the fault model** is as it was: a copy that [writes first](bug-copy-writes-first.md) cannot be told from the real cluster, if that leaves no trace or the operator deletes its `fork-` file.
+The same goes for a rival whose name shows nothing: a damaged full backup that is later than the chosen time, and, if 0.3 wrote both, a place's very first backup or one behind another that is archived.
+
+**The tests** are `TestManifestOfARaceDoesNotVouchForItsRival`, `TestNoNumberOfFailedRoundsVouchesForARival`, `TestManifestThatCannotBeReadStillShowsARace` and, on real nodes, `TestRestoreAsksAboutARivalThatCannotBeRead`.
+The mutants are `race-vouches-for-an-archived-rival`, `new-job-forgets-a-race`, `round-under-way-vouches-for-a-rival`, `archiving-settles-a-race` and `manifest-accepts-what-it-never-saw`.

@@ -2169,3 +2169,9 @@ The others:
 
 In the failing runs no survivor had any entry of the right half. The salvage then could not bring the third replica through the merge, gave an older value for the key on the bad page, and marked every span as in doubt.
 That is true to its promise, but less than it could do: the key's last put was in a log that it could read. No test has that case now.
+
+## An archived place of which the cluster has no record
+
+| test | change | why |
+| --- | --- | --- |
+| `TestArchivedManifestIsJudgedByItsName` | Its two rows now give the cluster a record of the oldest manifest. A third has none, and must be refused. | It required a new job to accept an archived manifest that nothing vouched for, behind an archived one of its own. That is just what [a lost race](../bugs/race-vouched-for-its-rival.md) leaves. |

@@ -67,6 +67,7 @@ func (r *round) sign(ctx context.Context, c *system.Copy, m *backup.Manifest) er
 		}
 	}
 	m.Author, m.Authors = author.Id, authors.Carried(m.Since, previous)
+	m.Authors.Accepted = max(r.accepted, r.latest, 1)
 	return nil
 }
 
@@ -86,8 +87,7 @@ func (r *round) inQuestion(ctx context.Context) ([]backup.Name, error) {
 
 func (r *round) isOther(n backup.Name) bool { return n != r.name }
 
-// requireAlone records a fork, and fails, unless the cluster has written the manifests that follow the job's latest.
-// If the place has none of the job's, that goes for its newest, whose author has looked further back, and for a rival of that.
+// requireAlone records a fork, and fails, unless the cluster has written the manifests that no round is known to have accepted.
 func (r *round) requireAlone(ctx context.Context) error {
 	if own, err := r.endsWithOwn(ctx); own || err != nil {
 		return err
@@ -100,55 +100,93 @@ func (r *round) requireAlone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stranger, verdict := -1, error(nil)
-	for i, n := range slices.Backward(names) {
-		by, err := q.originOf(ctx, n)
-		if r.moved(); err != nil {
-			return err
-		} else if by == aCopy {
-			stranger, verdict = i, status.Error(codes.AlreadyExists, writtenByACopy(n))
-		} else if by == forgotten { // it may be a copy's, so a restore must ask too
-			stranger, verdict = i, cmp.Or(verdict, status.Errorf(codes.AlreadyExists, "the cluster no longer knows whether it wrote %s there, or a copy of it did; back it up to a new place", n.File()))
-		} else if by == unreadable {
-			stranger, verdict = i, cmp.Or(verdict, status.Errorf(codes.AlreadyExists, "%s is archived or damaged, and this cluster has no record of it, so a copy may have written it; back up to a new place", n.File()))
-		} else if by == unproven {
-			through, _ := q.proof()
-			stranger, verdict = slices.IndexFunc(names, func(n backup.Name) bool { return n.Timestamp > through }), cmp.Or(verdict, needsAdoption(n))
-			break
-		} else if by != nobody && (r.latest == 0 || n.Timestamp < r.latest) {
-			if raced, err := q.lastRaced(ctx, names[:i+1]); err != nil {
-				return err
-			} else if raced {
-				stranger, verdict = i-1, status.Error(codes.AlreadyExists, writtenByACopy(names[i-1]))
-			}
-			break
-		}
-	}
-	if stranger < 0 {
+	found, err := q.judge(ctx, names)
+	if err != nil {
+		return err
+	} else if found.verdict == nil {
+		r.accept(names)
 		return nil
 	}
-	fork := min(backup.ForkBefore(names[:stranger], names[stranger:]), backup.Fork(cmp.Or(r.latest, r.name.Timestamp)))
-	return cmp.Or(max(fork, backup.Fork(q.adopted)).Record(ctx, r.bucket), verdict) // an earlier one would be void
+	fork := min(backup.ForkBefore(names[:found.stranger], names[found.stranger:]), backup.Fork(cmp.Or(r.latest, r.name.Timestamp)))
+	return cmp.Or(max(fork, backup.Fork(q.adopted)).Record(ctx, r.bucket), found.verdict) // an earlier one would be void
 }
 
-// endsWithOwn spares a new job the listing of a whole place, if the cluster has written its newest manifest. It looks ever further back for that.
+func (r *round) accept(names []backup.Name) {
+	for _, n := range names {
+		if r.isOther(n) {
+			r.accepted = max(r.accepted, n.Timestamp)
+		}
+	}
+}
+
+// A finding has a verdict if some manifest is not known to be the cluster's, and stranger is then the earliest such.
+type finding struct {
+	verdict  error
+	stranger int
+	// settled is the time through which the cluster's rounds had accepted the place.
+	settled int64
+}
+
+// judge goes back from the last manifest. That the cluster wrote one says nothing of those before it, since its round
+// may then have lost a race. Only what it had accepted before it wrote is settled, and whatever the job's latest follows.
+func (q *inquiry) judge(ctx context.Context, names []backup.Name) (f finding, _ error) {
+	for i, n := range slices.Backward(names) {
+		if n.Timestamp <= f.settled {
+			break
+		}
+		by, m, err := q.originOf(ctx, n)
+		if q.moved(); err != nil {
+			return f, err
+		}
+		switch by {
+		case aCopy:
+			f.stranger, f.verdict = i, status.Error(codes.AlreadyExists, writtenByACopy(n))
+		case forgotten: // it may be a copy's, so a restore must ask too
+			f.stranger, f.verdict = i, cmp.Or(f.verdict, status.Errorf(codes.AlreadyExists, "the cluster no longer knows whether it wrote %s there, or a copy of it did; back it up to a new place", n.File()))
+		case unreadable:
+			f.stranger, f.verdict = i, cmp.Or(f.verdict, status.Errorf(codes.AlreadyExists, "%s is archived or damaged, and this cluster has no record of it, so a copy may have written it; back up to a new place", n.File()))
+		case unproven:
+			through, _ := q.proof()
+			f.stranger, f.verdict = slices.IndexFunc(names, func(n backup.Name) bool { return n.Timestamp > through }), cmp.Or(f.verdict, needsAdoption(n))
+			return f, nil
+		case proven:
+			f.settled = max(f.settled, q.upTo(n, n.Timestamp))
+		case thisCluster:
+			f.settled = max(f.settled, q.upTo(n, max(cmp.Or(m.Settled(), q.authors.Forgotten), q.adopted)))
+		}
+	}
+	return f, nil
+}
+
+// upTo returns how far one of the cluster's manifests settles the place. A job that has a latest judges all that follow it.
+func (q *inquiry) upTo(n backup.Name, settled int64) int64 {
+	if q.latest == 0 {
+		return settled
+	} else if n.Timestamp < q.latest {
+		return n.Timestamp
+	}
+	return 0
+}
+
+// endsWithOwn spares a new job the listing of a whole place, if the newest manifests settle it. It looks ever further back for those.
 func (r *round) endsWithOwn(ctx context.Context) (bool, error) {
 	for back := time.Minute; r.latest == 0 && back < longestLookBack && int64(back) < r.name.Timestamp; back *= 16 {
 		names, err := backup.ListLater(ctx, r.bucket, r.name.Timestamp-int64(back))
 		if r.moved(); err != nil {
 			return false, err
-		} else if names = slices.DeleteFunc(names, func(n backup.Name) bool { return n == r.name }); len(names) < 2 {
+		} else if !slices.ContainsFunc(names, r.isOther) {
 			continue
 		}
 		q, err := r.inquire(ctx)
 		if err != nil {
 			return false, err
 		}
-		if by, err := q.originOf(ctx, names[len(names)-1]); by != thisCluster || err != nil {
+		if found, err := q.judge(ctx, names); err != nil || found.verdict != nil {
 			return false, err
+		} else if found.settled >= r.name.Timestamp-int64(back) {
+			r.accept(names)
+			return true, nil
 		}
-		raced, err := q.lastRaced(ctx, names)
-		return !raced && err == nil, err
 	}
 	return false, nil
 }
@@ -197,6 +235,8 @@ const (
 	// nobody is that of the round's own, and of one that has been deleted.
 	nobody origin = iota
 	thisCluster
+	// proven is that of an earlier release's or a lost one, if the cluster's records vouch for the whole place up to it.
+	proven
 	aCopy
 	forgotten
 	// unproven is that of an earlier release's, of which the cluster's records say nothing.
@@ -205,51 +245,35 @@ const (
 	unreadable
 )
 
-// lastRaced reports whether a copy wrote the manifest before the last, which is the cluster's own.
-// That one's round then failed if it saw the other, but a new job does not know how it ended.
-func (q *inquiry) lastRaced(ctx context.Context, names []backup.Name) (bool, error) {
-	if len(names) < 2 || q.latest != 0 {
-		return false, nil
-	}
-	rival, last := names[len(names)-2], names[len(names)-1]
-	if rival.Timestamp == last.Since || rival.Timestamp <= q.adopted {
-		return false, nil
-	}
-	if by, err := q.originOf(ctx, rival); by != unreadable || err != nil {
-		return by == aCopy, err
-	}
-	m, err := backup.ReadHead(ctx, q.bucket, last) // which has its author as it then was
-	if err != nil && !backup.Lost(err) {
-		return false, err
-	}
-	return q.authors.Skipped(q.to, rival.Timestamp) || m.GetAuthors() != nil && m.Authors.Skipped(q.to, rival.Timestamp), nil
-}
-
-func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, error) {
+// originOf also returns what is known of one that is thisCluster's.
+func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, *backup.Manifest, error) {
 	if n == q.name {
-		return nobody, nil
+		return nobody, nil, nil
 	}
-	switch m, err := backup.ReadHead(ctx, q.bucket, n); {
+	m, err := backup.ReadHead(ctx, q.bucket, n)
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nobody, nil
+		return nobody, nil, nil
 	case backup.Lost(err): // only its name is left to go by
-		if through, err := q.confirmed(); err != nil || n.Timestamp > through && !q.authors.Ran(n.Timestamp) {
-			return unreadable, err
+		if through, err := q.confirmed(); err != nil || n.Timestamp <= through {
+			return proven, nil, err
+		} else if !q.authors.Ran(n.Timestamp) {
+			return unreadable, nil, nil
 		}
-		return thisCluster, nil
+		return thisCluster, &backup.Manifest{Since: n.Since}, nil
 	case err != nil:
-		return nobody, err
+		return nobody, nil, err
 	case m.Author == 0:
 		if through, err := q.proof(); err != nil || n.Timestamp > through {
-			return unproven, err
+			return unproven, nil, err
 		}
-		return thisCluster, nil
+		return proven, nil, nil
 	case q.behind != 0 && n.Timestamp > q.latest && !slices.Contains(q.partials, n) && q.authors.OfPlace(m, q.to):
-		return aCopy, nil // the author has had rounds that left no manifest, so its times do not tell
+		return aCopy, nil, nil // the author has had rounds that left no manifest, so its times do not tell
 	case q.authors.Of(m) != nil:
-		return thisCluster, nil
+		return thisCluster, m, nil
 	case q.authors.Disown(m):
-		return aCopy, nil
+		return aCopy, nil, nil
 	}
-	return forgotten, nil
+	return forgotten, nil, nil
 }

@@ -167,18 +167,21 @@ func TestCopyWhoseParentsWerePrunedRecordsAFork(t *testing.T) {
 }
 
 // The cluster's own author had rounds at 10 and 12, and gave the second up. Whoever wrote at 15, it was not this cluster.
+// If it has no record of 5, then 10 may have lost a race with that.
 func TestArchivedManifestIsJudgedByItsName(t *testing.T) {
 	for _, setting := range fakes3.Env {
 		name, value, _ := strings.Cut(setting, "=")
 		t.Setenv(name, value)
 	}
-	for last, want := range map[int64]struct {
-		code codes.Code
-		fork backup.Fork
-	}{10: {codes.OK, 0}, 15: {codes.AlreadyExists, 10}} {
+	for _, want := range []struct {
+		first, last int64
+		code        codes.Code
+		fork        backup.Fork
+	}{{5, 10, codes.OK, 0}, {5, 15, codes.AlreadyExists, 10}, {4, 10, codes.AlreadyExists, 4}} {
 		server := fakes3.Start(false)
 		defer server.Close()
 		authors := new(backup.Authors)
+		authors.Note(2, "/p", want.first)
 		authors.Note(3, "/p", 10)
 		authors.Note(3, "/p", 12)
 		r := firstRound(authors)
@@ -186,7 +189,7 @@ func TestArchivedManifestIsJudgedByItsName(t *testing.T) {
 		if r.bucket, err = place.Open(server.Place("p")); err != nil {
 			t.Fatal(err)
 		}
-		for _, at := range slices.Compact([]int64{5, 10, last}) {
+		for _, at := range slices.Compact([]int64{5, 10, want.last}) {
 			writeFull(t, r.bucket, at, 3)
 			server.Archive("p/"+backup.Name{Timestamp: at}.File(), "GLACIER")
 		}
@@ -257,6 +260,81 @@ func TestManifestOfARaceDoesNotVouchForItsRival(t *testing.T) {
 			} else {
 				r.requireEnd(t, r.requireAlone(t.Context()), codes.OK, 0)
 			}
+		}
+	}
+}
+
+// As above, but both of this copy's rounds wrote before either failed, and its record is of no help.
+func TestNoNumberOfFailedRoundsVouchesForARival(t *testing.T) {
+	for _, setting := range fakes3.Env {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
+	for _, archived := range [][]int64{nil, {15}, {15, 16}, {15, 16, 17}} {
+		for _, job := range []string{"stopped", "stopped, in a new place", "stopped, beside another", "renamed", "kept its full round"} {
+			for _, raced := range []bool{true, false} {
+				server := fakes3.Start(false)
+				defer server.Close()
+				bucket, err := place.Open(server.Place("p"))
+				if err != nil {
+					t.Fatal(err)
+				}
+				authors, accepted, to, fork := new(backup.Authors), int64(1), "/p", backup.Fork(14)
+				if job == "renamed" {
+					to = "/link"
+				} else if job == "stopped, beside another" {
+					authors.Note(7, "/q", 18)
+					authors.Note(7, "/q", 19)
+				}
+				if job != "stopped, in a new place" {
+					authors.Note(3, to, 10)
+					writeFull(t, bucket, 10, 3)
+					accepted, fork = 10, 10
+				}
+				if writeFull(t, bucket, 15, 4); !raced {
+					authors.Note(4, to, 15)
+				}
+				for _, at := range []int64{16, 17} {
+					authors.Note(5, to, at)
+					own := &backup.Manifest{Cluster: "c", Timestamp: at, Spans: []*backup.Span{{Timestamp: at}}, Author: 5, Authors: authors.CloneVT()}
+					if own.Authors.Accepted = accepted; backup.WriteManifest(t.Context(), bucket, own) != nil {
+						t.Fatal("it was not written")
+					}
+				}
+				for _, at := range archived {
+					server.Archive("p/"+backup.Name{Timestamp: at}.File(), "GLACIER")
+				}
+				r := firstRound(authors)
+				if job == "kept its full round" || job == "renamed" {
+					j := addingChanges(10, 20)
+					j.Latest, j.Full = 10, &seampb.BackupRound{Timestamp: 17}
+					r = roundIn(clusterWith{jobs: []*seampb.BackupJob{j}, authors: authors}, backup.Name{Since: 10, Timestamp: 20})
+					r.latest = 10
+				}
+				r.bucket = bucket
+				if t.Log(archived, job, raced); raced {
+					r.requireEnd(t, r.requireAlone(t.Context()), codes.AlreadyExists, fork)
+				} else {
+					r.requireEnd(t, r.requireAlone(t.Context()), codes.OK, 0)
+				}
+			}
+		}
+	}
+}
+
+func TestManifestSaysHowFarItsRoundHadLooked(t *testing.T) {
+	for _, earlier := range []int64{0, 10} {
+		authors := new(backup.Authors)
+		authors.Note(3, "/p", 10)
+		r := firstRound(authors)
+		if r.bucket = backup.InMemory(); backup.Claim(t.Context(), r.bucket, "c") == nil && earlier != 0 {
+			writeFull(t, r.bucket, earlier, 3)
+		}
+		r.requireEnd(t, r.requireAlone(t.Context()), codes.OK, 0)
+		writeFull(t, r.bucket, 15, 4)
+		c, err := r.cfg.System.Read(t.Context())
+		if m := (&backup.Manifest{Timestamp: 20}); err != nil || r.sign(t.Context(), c, m) != nil || m.Authors.Accepted != max(earlier, 1) {
+			t.Error(m, err)
 		}
 	}
 }

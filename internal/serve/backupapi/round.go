@@ -53,6 +53,8 @@ type round struct {
 	restsOn []string
 	// from and latest are the times of the job's latest full backup and latest manifest.
 	from, latest int64
+	// accepted is the time of the newest manifest that a look has found to be the cluster's.
+	accepted int64
 	// behind is where its job's last whole manifest ends, if partials lie between that and the round. Otherwise it is 0.
 	behind   int64
 	partials []backup.Name

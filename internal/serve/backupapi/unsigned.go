@@ -19,7 +19,7 @@ import (
 
 // findProof returns the time of the place's last manifest that the cluster's records name, or that the operator has adopted.
 // It lists the place after the records were read, and so finds all that they name.
-// The job's own rounds since its latest count only if unconfirmed is set, since one that lost a race leaves its manifest too.
+// This release's rounds that are not known to have succeeded count only if unconfirmed is set, since one that lost a race leaves its manifest too.
 func (q *inquiry) findProof(ctx context.Context, unconfirmed bool) (int64, error) {
 	names, err := backup.ListManifests(ctx, q.bucket)
 	if i := slices.Index(names, q.name); i >= 0 { // the round's own must not vouch for one that has raced with it
@@ -31,10 +31,13 @@ func (q *inquiry) findProof(ctx context.Context, unconfirmed bool) (int64, error
 	}
 	through, named := q.adopted, map[int64]bool{q.latest: true}
 	for _, j := range slices.Concat(q.cluster.Backups, q.earlier) {
-		named[j.Latest], named[j.Full.GetTimestamp()], named[j.Changes.GetTimestamp()] = true, true, true
+		named[j.Latest] = true
+		for _, r := range j.Rounds() {
+			named[r.Timestamp] = named[r.Timestamp] || unconfirmed || slices.Contains(q.earlier, j)
+		}
 	}
 	for _, n := range names {
-		if named[n.Timestamp] || q.authors.Began(n.Timestamp) && (unconfirmed || !q.authors.BeganAt(q.to, n.Timestamp)) {
+		if named[n.Timestamp] || unconfirmed && q.authors.Began(n.Timestamp) {
 			through = max(through, n.Timestamp)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"slices"
 )
 
@@ -39,21 +41,9 @@ func (all *Authors) Began(at int64) bool {
 	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at })
 }
 
-// BeganAt is Began for the authors of one place.
-func (all *Authors) BeganAt(place string, at int64) bool {
-	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at && w.writesTo(place) })
-}
-
 // Ran is Began for the round before too, which is the author's last manifest if the latest round was given up.
 func (all *Authors) Ran(at int64) bool {
 	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at || w.Through-w.Gap == at })
-}
-
-// Skipped reports whether the cluster was signing a place's backups before some time, and yet had no round that ended then.
-func (all *Authors) Skipped(place string, at int64) bool {
-	return at > all.Forgotten && !all.Ran(at) &&
-		slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.writesTo(place) && w.Through-w.Gap < at }) &&
-		!slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Gap > 0 && w.mayEndAt(at) })
 }
 
 // Note records an author's round. The oldest makes room for it, unless some place has many.
@@ -121,13 +111,50 @@ func (all *Authors) Disown(m *Manifest) bool {
 	return all != nil && m.Author != 0 && all.Of(m) == nil && m.Timestamp > all.Forgotten
 }
 
+// Settled is the time through which the place's manifests had been accepted as the cluster's when this one was written.
+// It may itself be of a round that went on to lose a race, so it vouches for no later one.
+func (m *Manifest) Settled() int64 { return max(m.Since, m.GetAuthors().GetAccepted()) }
+
+// doubts reports whether another manifest, of which only the name can be read, may be a rival of this one.
+func (m *Manifest) doubts(n Name) bool {
+	switch {
+	case m.Authors == nil || n.Timestamp == m.Timestamp || m.Authors.Ran(n.Timestamp):
+		return false
+	case n.Timestamp > m.Timestamp: // one copy's changes do not overlap
+		return !n.Full() && n.Since < m.Timestamp && !m.Name().Full()
+	case m.Settled() == 0:
+		return n.Timestamp > m.roundBefore()
+	}
+	return n.Timestamp > m.Settled()
+}
+
+// roundBefore stands in for Settled in an earlier release's full backup. It is the manifest's own time if its authors do not say.
+func (m *Manifest) roundBefore() (at int64) {
+	own := m.Authors.Of(m)
+	for _, w := range m.Authors.Authors {
+		switch {
+		case own == nil || w.Place != own.Place:
+		case w.Through < m.Timestamp:
+			at = max(at, w.Through)
+		case w.Gap > 0:
+			at = max(at, w.Through-w.Gap)
+		}
+	}
+	return cmp.Or(at, m.Timestamp)
+}
+
 // Rivals is two manifests that two copies of a cluster wrote, as an error. It shows a fork that neither lived to record.
 type Rivals struct {
 	A, B Name
 	Fork Fork
+	// Unread is set if one of them is archived or damaged, and the other does not vouch for its time.
+	Unread bool
 }
 
 func (r *Rivals) Error() string {
+	if r.Unread {
+		return fmt.Sprintf("two copies of the cluster may have written %s and %s, of which one is archived or damaged; delete the one that is not the real cluster's", r.A.File(), r.B.File())
+	}
 	return fmt.Sprintf("two copies of the cluster wrote %s and %s; delete the one that is not the real cluster's", r.A.File(), r.B.File())
 }
 
@@ -161,7 +188,7 @@ func requireNoBranch(ctx context.Context, b Bucket, names []Name, before int64) 
 		if err := cmp.Or(errX, errY); err != nil && !Lost(err) {
 			return err
 		} else if err == nil && (x.Author == 0) != (y.Author == 0) {
-			earliest, before = &Rivals{other, n, Fork(n.Since)}, n.Since
+			earliest, before = &Rivals{A: other, B: n, Fork: Fork(n.Since)}, n.Since
 		}
 	}
 	return earliest
@@ -169,40 +196,53 @@ func requireNoBranch(ctx context.Context, b Bucket, names []Name, before int64) 
 
 // compareAuthors is requireNoRival among signed manifests. A copy continues only its own, so it reads just
 // the one in question, those on either side, and both ends of each run. It compares each with that one, and with the last that it read.
+// One that cannot be read is judged by its name, so that archiving a manifest never settles a race.
 func compareAuthors(ctx context.Context, b Bucket, names []Name, n Name) error {
 	own, err := ReadHead(ctx, b, n)
-	if Lost(err) {
-		return nil
+	if Lost(err) { // a restore may go round it
+		own = new(Manifest)
 	} else if err != nil || own.Authors == nil {
 		return err
 	}
 	var earliest *Rivals
-	note := func(first, last int) {
+	note := func(j, k int, unread bool) {
+		first, last := min(j, k), max(j, k)
 		if fork := ForkBefore(names[:first], names[first:last+1]); int64(fork) < n.Timestamp && (earliest == nil || fork < earliest.Fork) {
-			earliest = &Rivals{names[first], names[last], fork}
+			earliest = &Rivals{names[first], names[last], fork, unread}
 		}
 	}
 	continues := func(j int) bool { return 0 < j && j < len(names) && names[j].Since == names[j-1].Timestamp }
 	i := slices.Index(names, n)
 	before, k := own, i
+	heads, unread := map[int]*Manifest{}, []int(nil)
 	for j, other := range names {
 		distant := j < i-1 || j > i+1
 		if distant && continues(j) && continues(j+1) {
 			continue
 		}
 		m, err := ReadHead(ctx, b, other)
-		if Lost(err) || err != nil && distant && !errors.Is(err, ErrAway) && ctx.Err() == nil { // an old one may have been archived
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if Lost(err) || err != nil && distant && !errors.Is(err, ErrAway) && ctx.Err() == nil { // an old one may have been archived
+			unread = append(unread, j)
 			continue
 		} else if err != nil {
 			return err
 		}
 		if rivals(own, m) {
-			note(min(i, j), max(i, j))
+			note(i, j, false)
 		}
 		if rivals(before, m) {
-			note(min(k, j), max(k, j))
+			note(k, j, false)
 		}
-		before, k = m, j
+		before, k, heads[j] = m, j, &Manifest{Since: m.Since, Timestamp: m.Timestamp, Author: m.Author, Authors: m.Authors}
+	}
+	for _, k := range slices.Sorted(maps.Keys(heads)) {
+		for _, j := range unread {
+			if heads[k].doubts(names[j]) {
+				note(j, k, true)
+			}
+		}
 	}
 	if earliest == nil {
 		return nil

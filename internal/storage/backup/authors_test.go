@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -168,5 +170,69 @@ func TestEarlierReleaseThatGoesOnBesideACopyIsFoundByReaders(t *testing.T) {
 	_, errVerify := VerifyPlace(ctx, b, func(int, int) {})
 	if _, err := Prune(ctx, b, 50); !errors.As(err, new(*Rivals)) || !errors.As(errVerify, new(*Rivals)) {
 		t.Error(err, errVerify)
+	}
+}
+
+type archived struct {
+	Bucket
+	names []Name
+}
+
+func (b archived) ReadAt(ctx context.Context, file string, p []byte, offset int64) error {
+	if slices.ContainsFunc(b.names, func(n Name) bool { return n.File() == file }) {
+		return ErrWithheld
+	}
+	return b.Bucket.ReadAt(ctx, file, p, offset)
+}
+
+// One copy wrote first, and then the other, which had not seen that. No fork is left, and some manifests cannot be read.
+// In the control one cluster wrote them all, and looked before each.
+func TestManifestThatCannotBeReadStillShowsARace(t *testing.T) {
+	shared := []Name{{0, 10}}
+	for name, c := range map[string]struct {
+		shared, first, second, lost []Name
+		// only04 is set if the manifests of 0.3 look just like those of a sound place.
+		only04 bool
+	}{
+		"full backups":                {shared, []Name{{0, 15}}, []Name{{0, 17}}, nil, false},
+		"changes":                     {shared, []Name{{10, 15}}, []Name{{10, 17}}, nil, false},
+		"changes beside a full one":   {shared, []Name{{10, 15}}, []Name{{0, 17}}, shared, false},
+		"two of the second's":         {shared, []Name{{0, 15}}, []Name{{10, 16}, {0, 17}}, nil, false},
+		"two, of which one is lost":   {shared, []Name{{0, 15}}, []Name{{0, 16}, {0, 17}}, []Name{{0, 10}, {0, 16}}, true},
+		"the place's first":           {nil, []Name{{0, 15}}, []Name{{0, 17}}, nil, true},
+		"the second goes on":          {shared, []Name{{10, 13}, {13, 15}}, []Name{{10, 17}, {17, 18}, {18, 19}, {19, 20}}, nil, false},
+		"the lost one ends the later": {shared, []Name{{10, 18}}, []Name{{10, 17}}, nil, false},
+	} {
+		for _, mode := range []string{"race", "race under 0.3", "control", "control under 0.3"} {
+			raced, old := strings.HasPrefix(mode, "race"), strings.HasSuffix(mode, "0.3")
+			if raced && old && c.only04 {
+				continue
+			}
+			ctx, b, all, seen := t.Context(), InMemory(), new(Authors), int64(1)
+			write := func(all *Authors, id uint32, names []Name, succeeds bool) {
+				for _, n := range names {
+					all.Note(id, "place", n.Timestamp)
+					m := &Manifest{Cluster: "c", Since: n.Since, Timestamp: n.Timestamp, Spans: []*Span{{Since: n.Since, Timestamp: n.Timestamp}}, Author: id, Authors: all.Carried(n.Since, seen)}
+					if !old {
+						m.Authors.Accepted = seen
+					}
+					if must(t, WriteManifest(ctx, b, m)); succeeds {
+						seen = n.Timestamp
+					}
+				}
+			}
+			write(all, 1, c.shared, true)
+			second := map[bool]*Authors{true: all.CloneVT(), false: all}[raced]
+			write(all, 3, c.first, !raced)
+			write(second, 5, c.second, !raced)
+			at := c.second[len(c.second)-1].Timestamp
+			place := archived{b, slices.Concat(c.first, c.lost)}
+			if reach, err := ReadReach(ctx, place, at); err != nil || (reach.Fork.Before(at) != 0) != raced {
+				t.Errorf("%s, %s: the fork is %d: %v", name, mode, reach.Fork, err)
+			}
+			if reach, err := ReadReach(ctx, place, 10); err != nil || reach.Fork.Before(10) != 0 {
+				t.Errorf("%s, %s: the shared time has the fork %d: %v", name, mode, reach.Fork, err)
+			}
+		}
 	}
 }

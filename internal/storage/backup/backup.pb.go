@@ -156,7 +156,9 @@ type Authors struct {
 	// In the order of their times.
 	Authors []*Author `protobuf:"bytes,1,rep,name=authors,proto3" json:"authors,omitempty"`
 	// They include the author of each manifest that ends after this time.
-	Forgotten     int64 `protobuf:"fixed64,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten int64 `protobuf:"fixed64,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// In a manifest: its round had found the place's manifests through this time to be the cluster's, before it wrote. It is 1 if there were none, and 0 before release 0.4.
+	Accepted      int64 `protobuf:"fixed64,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *Authors) GetAuthors() []*Author {
 func (x *Authors) GetForgotten() int64 {
 	if x != nil {
 		return x.Forgotten
+	}
+	return 0
+}
+
+func (x *Authors) GetAccepted() int64 {
+	if x != nil {
+		return x.Accepted
 	}
 	return 0
 }
@@ -799,10 +808,11 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\aauthors\x18\t \x01(\v2\x17.seam.backup.v1.AuthorsR\aauthors\x12!\n" +
 	"\frequest_keep\x18\n" +
 	" \x01(\x03R\vrequestKeep\x12\x16\n" +
-	"\x06sealed\x18( \x01(\fR\x06sealedJ\x04\b\x01\x10\x02\"Y\n" +
+	"\x06sealed\x18( \x01(\fR\x06sealedJ\x04\b\x01\x10\x02\"u\n" +
 	"\aAuthors\x120\n" +
 	"\aauthors\x18\x01 \x03(\v2\x16.seam.backup.v1.AuthorR\aauthors\x12\x1c\n" +
-	"\tforgotten\x18\x02 \x01(\x10R\tforgotten\"Z\n" +
+	"\tforgotten\x18\x02 \x01(\x10R\tforgotten\x12\x1a\n" +
+	"\baccepted\x18\x03 \x01(\x10R\baccepted\"Z\n" +
 	"\x06Author\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\aR\x05place\x12\x18\n" +

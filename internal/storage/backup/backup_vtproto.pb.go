@@ -74,6 +74,7 @@ func (m *Authors) CloneVT() *Authors {
 	}
 	r := new(Authors)
 	r.Forgotten = m.Forgotten
+	r.Accepted = m.Accepted
 	if rhs := m.Authors; rhs != nil {
 		tmpContainer := make([]*Author, len(rhs))
 		for k, v := range rhs {
@@ -417,6 +418,9 @@ func (this *Authors) EqualVT(that *Authors) bool {
 		}
 	}
 	if this.Forgotten != that.Forgotten {
+		return false
+	}
+	if this.Accepted != that.Accepted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -887,6 +891,12 @@ func (m *Authors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Accepted != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Accepted))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.Forgotten != 0 {
 		i -= 8
@@ -1490,6 +1500,9 @@ func (m *Authors) SizeVT() (n int) {
 		}
 	}
 	if m.Forgotten != 0 {
+		n += 9
+	}
+	if m.Accepted != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2101,6 +2114,16 @@ func (m *Authors) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Forgotten = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Accepted", wireType)
+			}
+			m.Accepted = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Accepted = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3693,6 +3716,16 @@ func (m *Authors) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Forgotten = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Accepted", wireType)
+			}
+			m.Accepted = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Accepted = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
