@@ -30,6 +30,16 @@ const (
 	disputedCheckEvery = 20 * time.Second
 )
 
+// A checker compares a range's replicas for its leader, and sees a difference through to a verdict.
+type checker struct {
+	ctl   *Controller
+	check *consistencyCheck
+	// since is when the first of the checks began that have not ended, or 0.
+	since time.Duration
+	// keptBy are the replicas that have kept a copy of their data since the last check or verdict.
+	keptBy []uint64
+}
+
 // consistencyCheck is a question that the leader has open.
 type consistencyCheck struct {
 	// index is that of its entry, and generation the range's at the time.
@@ -44,89 +54,89 @@ type consistencyCheck struct {
 	second bool
 }
 
-// checkConsistency takes a check one step on, and reports whether it proposed a change.
-func (ctl *Controller) checkConsistency() bool {
-	c := ctl.openCheck()
+// step takes a check one step on, and reports whether it proposed a change.
+func (k *checker) step() bool {
+	c := k.stillOpen()
 	switch {
 	case c == nil:
-		return ctl.beginCheck()
-	case ctl.heardAll(c), ctl.state().Disputed && len(ctl.awaited()) == 0:
-		return ctl.judge(c)
-	case len(c.missed) > 0 || ctl.clock.Now() >= c.until:
-		ctl.abandonCheck()
-		return ctl.beginCheck()
+		return k.begin()
+	case k.heardAll(c), k.ctl.state().Disputed && len(k.awaited()) == 0:
+		return k.judge(c)
+	case len(c.missed) > 0 || k.ctl.clock.Now() >= c.until:
+		k.abandon()
+		return k.begin()
 	}
-	ctl.askForDigests()
+	k.askForDigests()
 	return false
 }
 
-// openCheck returns nil if there is none, or if a change to the range has spoilt it.
-func (ctl *Controller) openCheck() *consistencyCheck {
-	if ctl.check != nil && ctl.check.generation != ctl.desc().Generation {
-		ctl.abandonCheck()
+// stillOpen returns nil if there is none, or if a change to the range has spoilt it.
+func (k *checker) stillOpen() *consistencyCheck {
+	if k.check != nil && k.check.generation != k.ctl.desc().Generation {
+		k.abandon()
 	}
-	return ctl.check
+	return k.check
 }
 
 // heardAll reports whether every voter has answered, and they are enough to outvote one.
-func (ctl *Controller) heardAll(c *consistencyCheck) bool {
-	return len(c.answers) >= max(len(ctl.desc().Voters()), placement.Replication)
+func (k *checker) heardAll(c *consistencyCheck) bool {
+	return len(c.answers) >= max(len(k.ctl.desc().Voters()), placement.Replication)
 }
 
-func (ctl *Controller) askForDigests() {
-	for _, store := range ctl.unanswered() {
-		ctl.tell(store, ctl.desc().Id, &wire.Control{DigestQuestion: &wire.Digest{Index: ctl.check.index}})
+func (k *checker) askForDigests() {
+	for _, store := range k.unanswered() {
+		k.ctl.tell(store, k.ctl.desc().Id, &wire.Control{DigestQuestion: &wire.Digest{Index: k.check.index}})
 	}
 }
 
-func (ctl *Controller) unanswered() []uint64 {
-	return slices.DeleteFunc(ctl.desc().Voters(), func(store uint64) bool { return ctl.check.answers[store] != nil })
+func (k *checker) unanswered() []uint64 {
+	return slices.DeleteFunc(k.ctl.desc().Voters(), func(store uint64) bool { return k.check.answers[store] != nil })
 }
 
 // awaited returns the stores that can be expected to answer the open check, and have not.
-func (ctl *Controller) awaited() []uint64 {
-	return slices.DeleteFunc(ctl.unanswered(), func(store uint64) bool {
-		return !ctl.canDigest(store) || slices.Contains(ctl.check.missed, store)
+func (k *checker) awaited() []uint64 {
+	return slices.DeleteFunc(k.unanswered(), func(store uint64) bool {
+		return !k.canDigest(store) || slices.Contains(k.check.missed, store)
 	})
 }
 
 // canDigest reports whether a voter's store is well, and can reach the end of the log.
-func (ctl *Controller) canDigest(store uint64) bool {
-	return store == ctl.env.Store || ctl.env.Peers.Health(store) == peers.Healthy && !ctl.replicator.LacksLog(ctl.desc().OnStore(store).Replica)
+func (k *checker) canDigest(store uint64) bool {
+	return store == k.ctl.env.Store || k.ctl.env.Peers.Health(store) == peers.Healthy && !k.ctl.replicator.LacksLog(k.ctl.desc().OnStore(store).Replica)
 }
 
 // sawDifference reports whether two voters are known to differ, with no verdict yet.
-func (ctl *Controller) sawDifference() bool {
-	return ctl.replica.Difference() != nil || len(ctl.state().Differing) > 0
+func (k *checker) sawDifference() bool {
+	return k.ctl.replica.Difference() != nil || len(k.ctl.state().Differing) > 0
 }
 
 // takeReport is told of a difference that a follower has kept from an earlier term. One that is behind may have missed its verdict.
-func (ctl *Controller) takeReport(store uint64, d *wire.Change) {
-	m := ctl.desc().OnStore(store)
-	if m != nil && len(d.Differing) == 2 && d.Generation == ctl.desc().Generation && ctl.replicator.CaughtUp(m.Replica) {
-		ctl.takeUpDifference(d.CloneVT().Differing)
+func (k *checker) takeReport(store uint64, d *wire.Change) {
+	m := k.ctl.desc().OnStore(store)
+	if m != nil && len(d.Differing) == 2 && d.Generation == k.ctl.desc().Generation && k.ctl.replicator.CaughtUp(m.Replica) {
+		k.takeUpDifference(d.CloneVT().Differing)
 	}
 }
 
 // takeUpDifference sets about logging one, unless another is known, and reports whether the state has that or a verdict.
-func (ctl *Controller) takeUpDifference(pair []*wire.Party) (logged bool) {
-	if s := ctl.state(); s.UnderVerdict() || len(s.Differing) > 0 {
+func (k *checker) takeUpDifference(pair []*wire.Party) (logged bool) {
+	if s := k.ctl.state(); s.UnderVerdict() || len(s.Differing) > 0 {
 		return true
 	}
-	if !ctl.sawDifference() {
-		ctl.check = nil
-		ctl.replica.NoteDifference(pair)
-		ctl.ReconcileIn(0)
+	if !k.sawDifference() {
+		k.check = nil
+		k.ctl.replica.NoteDifference(pair)
+		k.ctl.ReconcileIn(0)
 	}
 	return false
 }
 
 // amongVoters returns a difference as the log can have it. It may date from other members, or from a range that has
 // merged into this one. Another voter stands in for a store that has left, so that the one which stays is still compared.
-func (ctl *Controller) amongVoters(pair []*wire.Party) []*wire.Party {
-	desc := ctl.desc()
+func (k *checker) amongVoters(pair []*wire.Party) []*wire.Party {
+	desc := k.ctl.desc()
 	rank := func(store uint64) int {
-		return slices.Index([]bool{store == pair[0].Store, store == pair[1].Store, ctl.canDigest(store), true}, true)
+		return slices.Index([]bool{store == pair[0].Store, store == pair[1].Store, k.canDigest(store), true}, true)
 	}
 	voters := desc.Voters()
 	slices.SortStableFunc(voters, func(a, b uint64) int { return cmp.Compare(rank(a), rank(b)) })
@@ -137,98 +147,98 @@ func (ctl *Controller) amongVoters(pair []*wire.Party) []*wire.Party {
 }
 
 // seekVerdict reports whether one is owed. Any other change to the range would spoil it.
-func (ctl *Controller) seekVerdict() bool {
-	s := ctl.state()
-	if !ctl.sawDifference() || s.Range.Joint() {
+func (k *checker) seekVerdict() bool {
+	s := k.ctl.state()
+	if !k.sawDifference() || s.Range.Joint() {
 		return false
 	}
-	switch c := ctl.openCheck(); {
+	switch c := k.stillOpen(); {
 	case s.Reshaping():
-	case c != nil && ctl.heardAll(c):
-		ctl.judge(c)
+	case c != nil && k.heardAll(c):
+		k.judge(c)
 	case len(s.Differing) == 0:
-		ctl.propose(&wire.Change{Generation: s.Range.Generation, Differing: ctl.amongVoters(ctl.replica.Difference())})
+		k.ctl.propose(&wire.Change{Generation: s.Range.Generation, Differing: k.amongVoters(k.ctl.replica.Difference())})
 	case c == nil:
-		ctl.proposeCheck(true, tieTimeout)
-	case ctl.clock.Now() >= c.until, len(ctl.unanswered()) == len(c.missed), c.second && len(ctl.awaited()) == 0:
-		ctl.judge(c)
+		k.propose(true, tieTimeout)
+	case k.ctl.clock.Now() >= c.until, len(k.unanswered()) == len(c.missed), c.second && len(k.awaited()) == 0:
+		k.judge(c)
 	default:
-		ctl.askForDigests()
+		k.askForDigests()
 	}
 	return true
 }
 
-// abandonCheck has another begin, and says so if they keep coming to nothing.
-func (ctl *Controller) abandonCheck() {
-	now := ctl.clock.Now()
-	if ctl.checkingSince != 0 && now >= ctl.checkingSince+checkTimeout {
-		ctl.logger().Warn("consistency checks of this range do not end", "unanswered", ctl.unanswered())
-		ctl.checkingSince = 0
+// abandon has another begin, and says so if they keep coming to nothing.
+func (k *checker) abandon() {
+	now := k.ctl.clock.Now()
+	if k.since != 0 && now >= k.since+checkTimeout {
+		k.ctl.logger().Warn("consistency checks of this range do not end", "unanswered", k.unanswered())
+		k.since = 0
 	}
-	ctl.check, ctl.meter.checkAt = nil, now
+	k.check, k.ctl.meter.checkAt = nil, now
 }
 
-// beginCheck does so at random intervals, so that ranges which began
+// begin does so at random intervals, so that ranges which began
 // together do not all fall due together.
-func (ctl *Controller) beginCheck() bool {
-	now, m := ctl.clock.Now(), ctl.meter
-	own, _ := ctl.env.Cluster().Store(ctl.env.Store)
-	every := checkEvery(ctl.env.Settings().RangeCheckEvery, own.Bytes)
-	if ctl.state().Disputed { // the last check may have lacked the voter that would end it
+func (k *checker) begin() bool {
+	now, m := k.ctl.clock.Now(), k.ctl.meter
+	own, _ := k.ctl.env.Cluster().Store(k.ctl.env.Store)
+	every := checkEvery(k.ctl.env.Settings().RangeCheckEvery, own.Bytes)
+	if k.ctl.state().Disputed { // the last check may have lacked the voter that would end it
 		every = min(every, disputedCheckEvery)
 	}
 	if longest := 2 * every; m.checkAt == 0 || m.checkAt-now > longest { // the interval may have fallen
-		m.checkAt = now + time.Duration(ctl.clock.Rand().Int64N(int64(longest)))
+		m.checkAt = now + time.Duration(k.ctl.clock.Rand().Int64N(int64(longest)))
 	}
-	s, voters := ctl.state(), ctl.desc().Voters()
+	s, voters := k.ctl.state(), k.ctl.desc().Voters()
 	if now < m.checkAt || !s.Checkable() || s.Range.Joint() || len(voters) < placement.Replication || s.LearnerStore() != 0 && !s.Disputed {
 		return false
 	}
 	for _, id := range voters {
-		if ctl.env.Peers.Health(id) != peers.Healthy {
+		if k.ctl.env.Peers.Health(id) != peers.Healthy {
 			return false
 		}
 	}
-	cost := checkCost(ctl.data().LiveBytes+ctl.data().GarbageBytes, len(voters))
-	if free := ctl.pacing.checkedUntil.Load(); int64(now) < free || !ctl.pacing.checkedUntil.CompareAndSwap(free, int64(now+cost)) {
+	cost := checkCost(k.ctl.data().LiveBytes+k.ctl.data().GarbageBytes, len(voters))
+	if free := k.ctl.pacing.checkedUntil.Load(); int64(now) < free || !k.ctl.pacing.checkedUntil.CompareAndSwap(free, int64(now+cost)) {
 		return false
 	}
-	return ctl.proposeCheck(false, checkTimeout)
+	return k.propose(false, checkTimeout)
 }
 
 // TakeDifference is told that a voter answers otherwise than the leader. It reports whether the log
 // has a difference or a verdict yet, since nothing less would outlast this leader.
 func (ctl *Controller) TakeDifference(other *seampb.Member) (logged bool) {
-	return ctl.takeUpDifference(rangestate.Opposed(ctl.desc().OnStore(ctl.env.Store), other))
+	return ctl.checker.takeUpDifference(rangestate.Opposed(ctl.desc().OnStore(ctl.env.Store), other))
 }
 
-// proposeCheck replaces any open check, and reports whether it could.
-func (ctl *Controller) proposeCheck(urgent bool, timeout time.Duration) bool {
-	if !ctl.propose(&wire.Change{Check: true, Urgent: urgent}) {
+// propose replaces any open check, and reports whether it could.
+func (k *checker) propose(urgent bool, timeout time.Duration) bool {
+	if !k.ctl.propose(&wire.Change{Check: true, Urgent: urgent}) {
 		return false
 	}
-	now := ctl.clock.Now()
-	if !urgent || ctl.state().LearnerStore() == 0 { // or that has yet to be compared
-		ctl.meter.checkAt = 0
+	now := k.ctl.clock.Now()
+	if !urgent || k.ctl.state().LearnerStore() == 0 { // or that has yet to be compared
+		k.ctl.meter.checkAt = 0
 	}
 	if !urgent {
-		ctl.checkingSince = cmp.Or(ctl.checkingSince, now)
+		k.since = cmp.Or(k.since, now)
 	}
-	ctl.keptBy = nil
-	ctl.check = &consistencyCheck{
-		index: ctl.changeIndex, generation: ctl.desc().Generation, until: now + timeout + time.Duration(ctl.data().SnapshotBytes()/slowestDigest)*time.Second,
+	k.keptBy = nil
+	k.check = &consistencyCheck{
+		index: k.ctl.changeIndex, generation: k.ctl.desc().Generation, until: now + timeout + time.Duration(k.ctl.data().SnapshotBytes()/slowestDigest)*time.Second,
 		answers: map[uint64]*wire.Digest{},
-		urgent:  urgent, second: ctl.sawDifference(),
+		urgent:  urgent, second: k.sawDifference(),
 	}
 	return true
 }
 
 // checkAtOnce is for a voter that answers nothing until it has matched another. That store repeats its request, and paces the checks.
-func (ctl *Controller) checkAtOnce(store uint64) {
-	s, c := ctl.state(), ctl.openCheck()
-	underWay := c != nil && c.urgent && len(ctl.awaited()) > 0 && ctl.clock.Now() < c.until
-	if !underWay && s.Steady() && !s.Range.Joint() && !ctl.sawDifference() && !ctl.changing() && slices.Contains(s.Range.Voters(), store) && ctl.canDigest(store) {
-		ctl.proposeCheck(true, checkTimeout)
+func (k *checker) checkAtOnce(store uint64) {
+	s, c := k.ctl.state(), k.stillOpen()
+	underWay := c != nil && c.urgent && len(k.awaited()) > 0 && k.ctl.clock.Now() < c.until
+	if !underWay && s.Steady() && !s.Range.Joint() && !k.sawDifference() && !k.ctl.changing() && slices.Contains(s.Range.Voters(), store) && k.canDigest(store) {
+		k.propose(true, checkTimeout)
 	}
 }
 
@@ -243,15 +253,15 @@ func checkEvery(wanted time.Duration, storeBytes int64) time.Duration {
 	return max(wanted, time.Duration(storeBytes/(checkRate/5*4))*time.Second)
 }
 
-func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
-	c, desc := ctl.check, ctl.desc()
+func (k *checker) takeDigest(store uint64, answer *wire.Digest) {
+	c, desc := k.check, k.ctl.desc()
 	if answer.Urgent {
-		ctl.checkAtOnce(store)
+		k.checkAtOnce(store)
 		return
 	} else if answer.Index == 0 { // a copy that has never been compared, of which only an earlier leader may have known
-		ctl.meter.checkAt = ctl.clock.Now()
+		k.ctl.meter.checkAt = k.ctl.clock.Now()
 	}
-	if c == nil || answer.Index != c.index || !slices.Contains(ctl.unanswered(), store) || slices.Contains(c.missed, store) {
+	if c == nil || answer.Index != c.index || !slices.Contains(k.unanswered(), store) || slices.Contains(c.missed, store) {
 		return
 	}
 	if answer.Missed {
@@ -260,26 +270,26 @@ func (ctl *Controller) takeDigest(store uint64, answer *wire.Digest) {
 		c.answers[store] = answer
 	}
 	for _, m := range desc.Members {
-		if other := c.answers[m.Store]; other != nil && !answer.Missed && other.Sum != answer.Sum && !ctl.state().Disputed && !ctl.sawDifference() {
-			ctl.replica.NoteDifference(rangestate.Opposed(m, desc.OnStore(store)))
-			ctl.meter.checkAt = ctl.clock.Now()
-			c.until = min(c.until, ctl.clock.Now()+tieTimeout)
+		if other := c.answers[m.Store]; other != nil && !answer.Missed && other.Sum != answer.Sum && !k.ctl.state().Disputed && !k.sawDifference() {
+			k.ctl.replica.NoteDifference(rangestate.Opposed(m, desc.OnStore(store)))
+			k.ctl.meter.checkAt = k.ctl.clock.Now()
+			c.until = min(c.until, k.ctl.clock.Now()+tieTimeout)
 		}
 	}
-	if c.urgent && (ctl.vouchedFor(c) || len(ctl.awaited()) == 0) || ctl.sawDifference() || ctl.heardAll(c) {
-		ctl.ReconcileIn(0)
+	if c.urgent && (k.ctl.vouchedFor(c) || len(k.awaited()) == 0) || k.sawDifference() || k.heardAll(c) {
+		k.ctl.ReconcileIn(0)
 	}
 }
 
 // judge ends a check that has a verdict, and reports whether it proposed a change.
-func (ctl *Controller) judge(c *consistencyCheck) bool {
-	ctl.env.Counters.ConsistencyChecks.Add(1)
-	ctl.check, ctl.checkingSince = nil, 0
-	verdict := ctl.state().Verdict(c.answers)
+func (k *checker) judge(c *consistencyCheck) bool {
+	k.ctl.env.Counters.ConsistencyChecks.Add(1)
+	k.check, k.since = nil, 0
+	verdict := k.ctl.state().Verdict(c.answers)
 	if verdict.Dispute == wire.Change_CLOSE {
-		for _, store := range ctl.desc().Voters() {
-			if answer := c.answers[store]; ctl.heardAll(c) && len(answer.Sources) > 1 {
-				ctl.tell(store, ctl.desc().Id, &wire.Control{DigestAgreed: answer})
+		for _, store := range k.ctl.desc().Voters() {
+			if answer := c.answers[store]; k.heardAll(c) && len(answer.Sources) > 1 {
+				k.ctl.tell(store, k.ctl.desc().Id, &wire.Control{DigestAgreed: answer})
 			}
 		}
 	} else {
@@ -287,15 +297,15 @@ func (ctl *Controller) judge(c *consistencyCheck) bool {
 		for store, answer := range c.answers {
 			sums[store] = answer.Sum
 		}
-		ctl.env.Counters.Disagreements.Add(1)
-		ctl.logger().Error("replicas hold different data", "index", c.index, "digests", sums, "diverged", verdict.Diverged, "parties", verdict.Parties)
+		k.ctl.env.Counters.Disagreements.Add(1)
+		k.ctl.logger().Error("replicas hold different data", "index", c.index, "digests", sums, "diverged", verdict.Diverged, "parties", verdict.Parties)
 	}
-	if ctl.state().Restates(verdict) {
+	if k.ctl.state().Restates(verdict) {
 		return false
 	}
-	ctl.keptBy = nil
-	ctl.propose(verdict)
-	ctl.meter.checkAt = ctl.clock.Now() // in case the entry comes to nothing
+	k.keptBy = nil
+	k.ctl.propose(verdict)
+	k.ctl.meter.checkAt = k.ctl.clock.Now() // in case the entry comes to nothing
 	return true
 }
 
@@ -307,13 +317,13 @@ func (ctl *Controller) MayOverwrite(replica uint64) bool {
 		return false
 	}
 	ctl.askForSources(replica)
-	inDoubt := s.HasDiverged(replica) || ctl.sawDifference() || s.Disputed && s.Party(replica) == nil
+	inDoubt := s.HasDiverged(replica) || ctl.checker.sawDifference() || s.Disputed && s.Party(replica) == nil
 	return s.MayReplace(s.Range.OnStore(ctl.env.Store).GetReplica(), replica) && (!inDoubt || ctl.HasKept(replica))
 }
 
 // HasKept asks a member to keep a copy of its data, unless it has.
 func (ctl *Controller) HasKept(replica uint64) bool {
-	kept := slices.Contains(ctl.keptBy, replica)
+	kept := slices.Contains(ctl.checker.keptBy, replica)
 	if !kept {
 		ctl.tell(ctl.desc().Replica(replica).Store, ctl.desc().Id, &wire.Control{KeepCopy: replica})
 	}
@@ -321,27 +331,27 @@ func (ctl *Controller) HasKept(replica uint64) bool {
 }
 
 // holdsBack reports whether a step must wait, because it could destroy the right copy.
-func (ctl *Controller) holdsBack(step placement.Step) bool {
-	s := ctl.state()
+func (k *checker) holdsBack(step placement.Step) bool {
+	s := k.ctl.state()
 	if step.Action == placement.Transfer || step.Action == placement.Remove && s.Taints(s.Range.OnStore(step.Store).Replica) {
 		return false
 	}
 	// A replica that can give no copy goes only once another has replaced it: one whose store is silent, or is full and being removed.
 	replacing := step.Action != placement.EnterJoint || step.Store != 0
 	return slices.ContainsFunc(s.Range.Members, func(m *seampb.Member) bool {
-		if !s.HasDiverged(m.Replica) || ctl.env.Peers.Health(m.Store) == peers.Silent || ctl.HasKept(m.Replica) {
+		if !s.HasDiverged(m.Replica) || k.ctl.env.Peers.Health(m.Store) == peers.Silent || k.ctl.HasKept(m.Replica) {
 			return false
 		}
-		store, _ := ctl.env.Cluster().Store(m.Store)
+		store, _ := k.ctl.env.Cluster().Store(m.Store)
 		return !(store.Full && store.Leaving && replacing)
 	})
 }
 
 // askPartiesForCopies gives the operator the files by which to choose among them.
-func (ctl *Controller) askPartiesForCopies() {
-	for _, p := range ctl.state().Parties {
-		if ctl.desc().Replica(p.Replica) != nil {
-			ctl.HasKept(p.Replica)
+func (k *checker) askPartiesForCopies() {
+	for _, p := range k.ctl.state().Parties {
+		if k.ctl.desc().Replica(p.Replica) != nil {
+			k.ctl.HasKept(p.Replica)
 		}
 	}
 }
@@ -354,24 +364,24 @@ func (ctl *Controller) Keep(m *seampb.Member) (whyNot string) {
 		return "that replica is on its way out of the range"
 	case m.Store != ctl.env.Store && (ctl.env.Peers.Health(m.Store) != peers.Healthy || !ctl.replicator.CaughtUp(m.Replica)):
 		return "that replica does not answer, or lacks writes that the range has acknowledged"
-	case slices.ContainsFunc(ctl.state().Keep(m.Replica).Diverged, ctl.awayWithoutACopy):
+	case slices.ContainsFunc(ctl.state().Keep(m.Replica).Diverged, ctl.checker.awayWithoutACopy):
 		return `a voter is away, and may have kept no copy of its data: bring it back, or else "seam node remove --force" it`
 	case !ctl.changing() && ctl.propose(ctl.state().Keep(m.Replica)):
 		ctl.logger().Warn("an operator has ended the dispute", "kept", m.Store)
-		ctl.check, ctl.checkingSince, ctl.keptBy, ctl.meter.checkAt = nil, 0, nil, ctl.clock.Now()
+		ctl.checker.check, ctl.checker.since, ctl.checker.keptBy, ctl.meter.checkAt = nil, 0, nil, ctl.clock.Now()
 	}
 	return ""
 }
 
 // awayWithoutACopy reports whether a voter would lose its data if it were replaced. One that is gone sets it aside.
-func (ctl *Controller) awayWithoutACopy(replica uint64) bool {
-	m := ctl.desc().Replica(replica)
-	return !m.Learner && ctl.env.Peers.Health(m.Store) == peers.Silent && !ctl.env.Gone(m.Store) && !slices.Contains(ctl.keptBy, replica)
+func (k *checker) awayWithoutACopy(replica uint64) bool {
+	m := k.ctl.desc().Replica(replica)
+	return !m.Learner && k.ctl.env.Peers.Health(m.Store) == peers.Silent && !k.ctl.env.Gone(m.Store) && !slices.Contains(k.keptBy, replica)
 }
 
-func (ctl *Controller) takeKept(replica uint64) {
-	if !slices.Contains(ctl.keptBy, replica) {
-		ctl.keptBy = append(ctl.keptBy, replica)
-		ctl.ReconcileIn(0)
+func (k *checker) takeKept(replica uint64) {
+	if !slices.Contains(k.keptBy, replica) {
+		k.keptBy = append(k.keptBy, replica)
+		k.ctl.ReconcileIn(0)
 	}
 }

@@ -193,16 +193,12 @@ type Controller struct {
 	Splitter    Splitter
 	negotiation negotiation
 	merging     merging
-	check       *consistencyCheck
-	// checkingSince is when the first of the checks began that have not ended, or 0.
-	checkingSince time.Duration
-	vouching      vouching
+	checker     checker
+	vouching    vouching
 	// sources are what each store has said of its data's since the last snapshot.
 	sources map[uint64]*wire.Digest
 	// objector is the store that last refused a snapshot, since its own data differs, until there is a verdict.
 	objector uint64
-	// keptBy are the replicas that have kept a copy of their data since the last check or verdict.
-	keptBy []uint64
 }
 
 // New returns the controller of a term that begins now.
@@ -213,7 +209,7 @@ func New(c Config) *Controller {
 		group: c.Group, replicator: c.Replicator, elector: c.Elector, tally: c.Tally,
 		since: now, sources: map[uint64]*wire.Digest{}, moves: moves{settledAt: now + reconcileInterval/2, reserveAwayAt: now},
 	}
-	ctl.Splitter.ctl = ctl
+	ctl.Splitter.ctl, ctl.checker.ctl = ctl, ctl
 	return ctl
 }
 
@@ -235,15 +231,15 @@ func (ctl *Controller) Step(c *wire.Control) {
 	case c.Thaw != nil:
 		ctl.proposeThaw(c.Origin, c.Thaw)
 	case c.Difference != nil:
-		ctl.takeReport(c.Origin, c.Difference)
+		ctl.checker.takeReport(c.Origin, c.Difference)
 	case c.DigestAnswer != nil:
-		ctl.takeDigest(c.Origin, c.DigestAnswer)
+		ctl.checker.takeDigest(c.Origin, c.DigestAnswer)
 	case c.SourcesAnswer != nil:
 		ctl.sources[c.Origin] = c.SourcesAnswer
 	case c.Objection != nil:
 		ctl.takeLateObjection(c.Origin, c.Objection.Generation)
 	case c.CopyKept != 0:
-		ctl.takeKept(c.CopyKept)
+		ctl.checker.takeKept(c.CopyKept)
 	case c.IdsWanted != 0:
 		ctl.group.ProposeChange(&wire.Change{GrantIds: &wire.IDRequest{Store: c.Origin, Boot: c.IdsWanted}})
 	}

@@ -131,7 +131,7 @@ func (ctl *Controller) takeFreezeRefusal(attempt *wire.Attempt) {
 // proposeFreeze runs on the right range's leader.
 func (ctl *Controller) proposeFreeze(from uint64, attempt *wire.Attempt) {
 	switch {
-	case ctl.state().FrozenFor(attempt), ctl.changing(), ctl.sawDifference():
+	case ctl.state().FrozenFor(attempt), ctl.changing(), ctl.checker.sawDifference():
 	case ctl.state().MayFreeze(attempt):
 		ctl.propose(&wire.Change{Freeze: attempt})
 	default:

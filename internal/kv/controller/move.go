@@ -92,7 +92,7 @@ func (ctl *Controller) mayDropEarly() bool {
 		store, _ := ctl.env.Cluster().Store(m.Store)
 		return !m.Learner && store.Status == placement.Dead
 	})
-	if i < 0 || len(s.Range.Voters()) != placement.Replication || s.UnderVerdict() || ctl.sawDifference() || !ctl.env.Versions.MayWrite(version.Four) {
+	if i < 0 || len(s.Range.Voters()) != placement.Replication || s.UnderVerdict() || ctl.checker.sawDifference() || !ctl.env.Versions.MayWrite(version.Four) {
 		ctl.moves.deadSince = 0
 		return false
 	}

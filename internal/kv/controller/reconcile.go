@@ -136,16 +136,16 @@ func (ctl *Controller) yieldsToScans() bool {
 // split, move, collect history, check its replicas, and last of all merge.
 func (ctl *Controller) beginChange() (idle bool) {
 	state, step := ctl.state(), ctl.nextPlacement()
-	if ctl.holdsBack(step) || ctl.transferCanWait(step) {
+	if ctl.checker.holdsBack(step) || ctl.transferCanWait(step) {
 		step = placement.Step{}
 	}
-	ctl.askPartiesForCopies()
+	ctl.checker.askPartiesForCopies()
 	splitWaits := state.LearnerStore() == 0 && state.Splittable() && ctl.Splitter.awaitsVoter()
 	if splitWaits {
 		ctl.ReconcileIn(retrySoon / 4)
 	}
 	switch {
-	case ctl.seekVerdict():
+	case ctl.checker.seekVerdict():
 	case ctl.takePolicy():
 	case ctl.awaitsVoucher(step):
 		if state.LearnerStore() != 0 && state.Steady() {
@@ -161,10 +161,10 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case !splitWaits && state.LearnerStore() == 0 && state.Splittable() && ctl.Splitter.propose():
 	case !splitWaits && ctl.takeStep(step):
 	case !state.Disputed && ctl.raiseThresholds():
-	case ctl.checkConsistency():
+	case ctl.checker.step():
 	case !splitWaits && state.Steady():
 		ctl.seekMerge()
-		return step.Action == placement.Stay && (ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 || ctl.leisure() > 0) && ctl.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
+		return step.Action == placement.Stay && (ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 || ctl.leisure() > 0) && ctl.checker.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
 	}
 	return false
 }

@@ -35,8 +35,8 @@ func (ctl *Controller) oweVoucher() {
 		return // the copy takes no voter's place, and two voters cannot outvote each other
 	}
 	ctl.vouching.owed, ctl.vouching.generation = true, 0
-	if !ctl.sawDifference() && !ctl.state().Disputed {
-		ctl.check = nil
+	if !ctl.checker.sawDifference() && !ctl.state().Disputed {
+		ctl.checker.check = nil
 	}
 }
 
@@ -54,38 +54,38 @@ func (ctl *Controller) awaitsVoucher(step placement.Step) bool {
 		return false
 	}
 	v.owed, v.until = true, cmp.Or(v.until, now+checkTimeout)
-	alone := !slices.ContainsFunc(s.Range.Voters(), func(store uint64) bool { return store != ctl.env.Store && ctl.canDigest(store) })
-	c := ctl.openCheck()
+	alone := !slices.ContainsFunc(s.Range.Voters(), func(store uint64) bool { return store != ctl.env.Store && ctl.checker.canDigest(store) })
+	c := ctl.checker.stillOpen()
 	if c != nil && c.urgent && c.answers[ctl.env.Store] != nil {
 		v.until = min(v.until, now+tieTimeout) // the others' digests are no more work than its own
 	}
 	switch {
-	case alone, c != nil && c.urgent && (ctl.vouchedFor(c) && !ctl.addsCopy(step) || len(ctl.awaited())+len(c.missed) == 0):
+	case alone, c != nil && c.urgent && (ctl.vouchedFor(c) && !ctl.addsCopy(step) || len(ctl.checker.awaited())+len(c.missed) == 0):
 	case now >= v.until:
 		ctl.logger().Warn("no other replica has yet been compared with this one, though it was copied; checks go on until one has")
 	case c == nil || !c.urgent:
 		v.retryAt = now + retrySoon
-		ctl.proposeCheck(true, checkTimeout)
+		ctl.checker.propose(true, checkTimeout)
 		return true
-	case len(ctl.awaited()) == 0: // one has missed it
+	case len(ctl.checker.awaited()) == 0: // one has missed it
 		if ctl.ReconcileIn(retrySoon); now >= v.retryAt {
-			ctl.abandonCheck()
+			ctl.checker.abandon()
 		}
 		return true
 	default:
-		ctl.askForDigests()
+		ctl.checker.askForDigests()
 		return true
 	}
 	*v = vouching{generation: s.Range.Generation}
 	if c == nil || !c.urgent {
 		v.unheard = s.Range.Voters()
 	} else if !ctl.vouchedFor(c) {
-		v.unheard = ctl.unanswered()
+		v.unheard = ctl.checker.unanswered()
 	}
-	if c != nil && ctl.heardAll(c) {
-		ctl.judge(c) // they agree, or a verdict would be owed
-	} else if c != nil && len(ctl.awaited()) == 0 {
-		ctl.abandonCheck()
+	if c != nil && ctl.checker.heardAll(c) {
+		ctl.checker.judge(c) // they agree, or a verdict would be owed
+	} else if c != nil && len(ctl.checker.awaited()) == 0 {
+		ctl.checker.abandon()
 	}
 	return false
 }
@@ -138,7 +138,7 @@ func (ctl *Controller) NeedsWitness(store uint64) bool {
 	s := ctl.state()
 	return !s.Range.OnStore(store).Learner && !s.UnderVerdict() &&
 		!slices.ContainsFunc(s.Range.Voters(), func(other uint64) bool {
-			return other != store && ctl.canDigest(other) && rangestate.Vouches(ctl.sources[ctl.env.Store], ctl.sources[other])
+			return other != store && ctl.checker.canDigest(other) && rangestate.Vouches(ctl.sources[ctl.env.Store], ctl.sources[other])
 		})
 }
 
@@ -150,8 +150,8 @@ func (ctl *Controller) TakeObjection(store uint64) {
 	}
 	ctl.env.Counters.Disagreements.Add(1)
 	ctl.logger().Error("replicas hold different data, so one has refused a snapshot", "store", store)
-	if ctl.objector = store; !ctl.sawDifference() {
-		ctl.check = nil
+	if ctl.objector = store; !ctl.checker.sawDifference() {
+		ctl.checker.check = nil
 		ctl.replica.NoteDifference(rangestate.Objection(own, other))
 	}
 	ctl.ReconcileIn(0)
@@ -164,17 +164,17 @@ func (ctl *Controller) takeLateObjection(store, generation uint64) {
 	case len(s.Diverged) > 0 || ctl.objection() != 0:
 	case !s.Disputed && s.Range.Unheard <= generation:
 		ctl.TakeObjection(store)
-	case !s.Checkable() || ctl.sawDifference() || ctl.changing():
+	case !s.Checkable() || ctl.checker.sawDifference() || ctl.changing():
 	case ctl.propose(s.DisputeWith(s.Range.OnStore(ctl.env.Store), store, generation)):
 		ctl.env.Counters.Disagreements.Add(1)
 		ctl.logger().Error("replicas hold different data, as one that was replaced has shown", "store", store)
-		ctl.keptBy, ctl.meter.checkAt = nil, ctl.clock.Now()
+		ctl.checker.keptBy, ctl.meter.checkAt = nil, ctl.clock.Now()
 	}
 }
 
 // objection returns the store whose objection awaits a verdict, or 0.
 func (ctl *Controller) objection() uint64 {
-	if !ctl.sawDifference() || ctl.state().UnderVerdict() {
+	if !ctl.checker.sawDifference() || ctl.state().UnderVerdict() {
 		ctl.objector = 0
 	}
 	return ctl.objector
