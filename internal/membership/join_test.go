@@ -69,7 +69,7 @@ func TestWipedNeighborIsFoundThoughItIsSlowToAnswer(t *testing.T) {
 	wiped.only = member.ClusterID()
 	wiped.start()
 	wiped.cfg.Endpoint.SetGate(slowGate{gate{wiped.Membership}})
-	member.wg.Go(func() { member.stayInTouch(member.ctx, place{100, wiped.addr}) })
+	member.wg.Go(func() { member.news.stayInTouch(member.ctx, place{100, wiped.addr}) })
 	eventually(t, "the wiped node to rejoin", func() bool { return wiped.ClusterID() != "" })
 }
 
@@ -195,6 +195,6 @@ func TestNeighborsThatCannotBeDialedMakeWayForOthers(t *testing.T) {
 	eventually(t, "every store to be tried", func() bool {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		return len(h.neighbors) == others
+		return len(h.news.neighbors) == others
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +58,6 @@ type Membership struct {
 	cfg     Config
 	self    place
 	started time.Time
-	run     uint64 // names this run's positions in cursors
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -78,6 +76,7 @@ type Membership struct {
 	poke    chan struct{} // asks for a refresh ahead of the tick
 	unsaved chan struct{}
 	lodger  *lodger
+	news    *newsroom
 
 	// These each make one job exclusive, and are taken before mu.
 	founding, promising, adopting, refreshing, saving sync.Mutex
@@ -92,17 +91,8 @@ type Membership struct {
 	spread   chan struct{}     // closed when records should go out
 	seeds    map[string]uint64 // the store found at each, or 0
 	searches map[string]*search
-	cursors  map[uint64]*Cursor
-	// undialed are the neighbors whose last dial failed.
-	undialed map[place]bool
 	// unanswered are the contested addresses whose last call got no answer.
 	unanswered map[place]silence
-	// informedBy has the stores whose news has once been read to its end.
-	informedBy map[uint64]bool
-	// turn is full while a neighbor is sending many routes.
-	turn chan struct{}
-	// routesHeard counts those that neighbors have sent, news or not.
-	routesHeard atomic.Int64
 	// aliveHash sums up roster.alive, which was last changed or mended at stirredAt.
 	aliveHash uint64
 	stirredAt time.Time
@@ -111,7 +101,6 @@ type Membership struct {
 	// These belong to refresh.
 	publishedAt, contestedAt, spreadAt time.Time
 	routesSeen                         uint64
-	neighbors                          map[place]context.CancelFunc
 }
 
 // newMembership returns one that can greet others, and does nothing by itself.
@@ -119,15 +108,14 @@ func newMembership(cfg Config) *Membership {
 	self := place{cfg.Endpoint.Store(), cfg.Endpoint.Addr()}
 	cfg.Self.Store, cfg.Self.Addr = self.store, self.addr
 	m := &Membership{
-		cfg: cfg, self: self, started: time.Now(), run: rand.Uint64() | 1,
+		cfg: cfg, self: self, started: time.Now(),
 		joined: make(chan struct{}), fenced: make(chan error, 1), spread: make(chan struct{}),
 		poke: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), review: make(chan struct{}, 1),
 		protocol: NewProtocol(cfg.Self, cfg.Saved, cfg.DeadAfter, time.Now()),
 		adopted:  cfg.Saved.identity != nil,
-		seeds:    map[string]uint64{}, searches: map[string]*search{}, undialed: map[place]bool{}, unanswered: map[place]silence{},
-		cursors: map[uint64]*Cursor{}, informedBy: map[uint64]bool{}, turn: make(chan struct{}, 1), neighbors: map[place]context.CancelFunc{},
+		seeds:    map[string]uint64{}, searches: map[string]*search{}, unanswered: map[place]silence{},
 	}
-	m.roster, m.lodger = m.protocol.roster, newLodger(m)
+	m.roster, m.lodger, m.news = m.protocol.roster, newLodger(m), newNewsroom(m)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	for _, addr := range cfg.Self.Seeds {
 		m.seeds[addr] = 0
@@ -142,7 +130,7 @@ func newMembership(cfg Config) *Membership {
 func Start(cfg Config) (*Membership, error) {
 	m := newMembership(cfg)
 	cfg.Directory.Sums() // it keeps them from now on, and would take seconds to begin once it is large
-	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.exchangeNews(m.ctx, c) })
+	cfg.Endpoint.Handle(transport.Lane_NEWS, func(c *transport.Conn) { m.news.exchange(m.ctx, c) })
 	if id := cfg.Saved.identity; id != nil {
 		err := m.checkOriginal()
 		if err == nil {

@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,29 @@ const (
 	maxNews          = 16 << 20
 )
 
+// A newsroom keeps a node's connections to its neighbors. The membership's mu guards its maps.
+type newsroom struct {
+	m       *Membership
+	run     uint64 // names this run's positions in cursors
+	cursors map[uint64]*Cursor
+	// undialed are the neighbors whose last dial failed.
+	undialed map[place]bool
+	// informedBy has the stores whose news has once been read to its end.
+	informedBy map[uint64]bool
+	// turn is full while a neighbor is sending many routes.
+	turn chan struct{}
+	// routesHeard counts those that neighbors have sent, news or not.
+	routesHeard atomic.Int64
+	neighbors   map[place]context.CancelFunc
+}
+
+func newNewsroom(m *Membership) *newsroom {
+	return &newsroom{
+		m: m, run: rand.Uint64() | 1, turn: make(chan struct{}, 1), cursors: map[uint64]*Cursor{},
+		undialed: map[place]bool{}, informedBy: map[uint64]bool{}, neighbors: map[place]context.CancelFunc{},
+	}
+}
+
 // pickNeighbors takes the next store in order of ID, which alone connects them
 // all, and the rest by a hash of the pair, which makes the paths short. The choice
 // hardly changes when others come and go.
@@ -67,59 +91,59 @@ func mix(x uint64) uint64 {
 
 // keepNeighbors connects to those that should be neighbors, and to no others. One that cannot be dialed is still
 // tried, but does not count: the failure detector may go on hearing it through others. The caller holds mu.
-func (m *Membership) keepNeighbors() {
+func (n *newsroom) keepNeighbors() {
 	var others, wanted []place
-	for p := range m.roster.alive {
-		switch e := m.roster.entries[p.store]; {
-		case p.store == m.self.store, e != nil && e.gone():
-		case m.undialed[p]:
+	for p := range n.m.roster.alive {
+		switch e := n.m.roster.entries[p.store]; {
+		case p.store == n.m.self.store, e != nil && e.gone():
+		case n.undialed[p]:
 			wanted = append(wanted, p)
 		default:
 			others = append(others, p)
 		}
 	}
-	wanted = append(wanted, pickNeighbors(m.self.store, others)...)
-	for p, drop := range m.neighbors {
+	wanted = append(wanted, pickNeighbors(n.m.self.store, others)...)
+	for p, drop := range n.neighbors {
 		if !slices.Contains(wanted, p) {
 			drop()
-			delete(m.neighbors, p)
-			delete(m.undialed, p)
+			delete(n.neighbors, p)
+			delete(n.undialed, p)
 		}
 	}
 	for _, p := range wanted {
-		if m.neighbors[p] == nil {
-			ctx, drop := context.WithCancel(m.ctx)
-			m.neighbors[p] = drop
-			m.wg.Go(func() { m.stayInTouch(ctx, p) })
+		if n.neighbors[p] == nil {
+			ctx, drop := context.WithCancel(n.m.ctx)
+			n.neighbors[p] = drop
+			n.m.wg.Go(func() { n.stayInTouch(ctx, p) })
 		}
 	}
 }
 
 // stayInTouch dials where the failure detector has found a neighbor. The roster
 // may have an older address, which only news would correct.
-func (m *Membership) stayInTouch(ctx context.Context, p place) {
+func (n *newsroom) stayInTouch(ctx context.Context, p place) {
 	for ok := true; ok; ok = sleep.For(ctx, tick/2) {
-		c, err := m.cfg.Endpoint.Redial(ctx, transport.Lane_NEWS, p.store, func(uint64) string { return p.addr })
-		m.mu.Lock()
-		if failed := err != nil; ctx.Err() == nil && failed != m.undialed[p] {
-			m.undialed[p] = failed
-			m.changed(urgent)
+		c, err := n.m.cfg.Endpoint.Redial(ctx, transport.Lane_NEWS, p.store, func(uint64) string { return p.addr })
+		n.m.mu.Lock()
+		if failed := err != nil; ctx.Err() == nil && failed != n.undialed[p] {
+			n.undialed[p] = failed
+			n.m.changed(urgent)
 		}
 		if err != nil { // it may have been wiped, or know that we are gone, and the failure detector would take seconds to miss it
-			m.seek(p.addr)
+			n.m.seek(p.addr)
 		}
-		if m.mu.Unlock(); err == nil {
-			m.exchangeNews(ctx, c)
+		if n.m.mu.Unlock(); err == nil {
+			n.exchange(ctx, c)
 		}
 	}
 }
 
-// exchangeNews runs either end of a connection, until it fails.
-func (m *Membership) exchangeNews(ctx context.Context, c *transport.Conn) {
+// exchange runs either end of a connection, until it fails.
+func (n *newsroom) exchange(ctx context.Context, c *transport.Conn) {
 	defer c.Close()
-	m.mu.Lock()
-	reached := cmp.Or(m.cursors[c.Peer.Store].CloneVT(), new(Cursor))
-	m.mu.Unlock()
+	n.m.mu.Lock()
+	reached := cmp.Or(n.cursors[c.Peer.Store].CloneVT(), new(Cursor))
+	n.m.mu.Unlock()
 	from := new(Cursor)
 	reached.Compares = true
 	c.SetDeadline(time.Now().Add(newsTimeout))
@@ -127,21 +151,21 @@ func (m *Membership) exchangeNews(ctx context.Context, c *transport.Conn) {
 		return
 	}
 	x := &exchange{compares: from.Compares, asked: make(chan struct{}, 1), sums: make(chan []uint64, 1)}
-	if from.Compares = false; from.Run != m.run {
-		from = &Cursor{Run: m.run}
+	if from.Compares = false; from.Run != n.run {
+		from = &Cursor{Run: n.run}
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		m.sendNews(ctx, c, from, x)
+		n.send(ctx, c, from, x)
 		c.Close()
 	})
-	m.receiveNews(c, x)
+	n.receive(c, x)
 	cancel()
 	c.Close()
 	sender.Wait()
-	m.endTurn(x)
+	n.endTurn(x)
 }
 
 // An exchange is what the sender and the receiver of one connection share.
@@ -155,17 +179,17 @@ type exchange struct {
 	hasTurn atomic.Bool
 }
 
-func (m *Membership) endTurn(x *exchange) {
+func (n *newsroom) endTurn(x *exchange) {
 	if x.hasTurn.Swap(false) {
-		<-m.turn
+		<-n.turn
 	}
 }
 
 // beginning reports whether the node is getting its first directory, all of which its neighbors have.
-func (m *Membership) beginning() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return len(m.turn) > 0 && len(m.informedBy) == 0
+func (n *newsroom) beginning() bool {
+	n.m.mu.Lock()
+	defer n.m.mu.Unlock()
+	return len(n.turn) > 0 && len(n.informedBy) == 0
 }
 
 // told is the routes that a neighbor has lately sent. Sending it none of those halves the news.
@@ -200,7 +224,7 @@ func (t *told) takeOut(routes []*seampb.Route) []*seampb.Route {
 	return slices.DeleteFunc(routes, func(r *seampb.Route) bool { return known[versionOf(r)] })
 }
 
-func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor, x *exchange) {
+func (n *newsroom) send(ctx context.Context, c *transport.Conn, at *Cursor, x *exchange) {
 	idle := time.NewTimer(newsIdle)
 	defer idle.Stop()
 	// shared is known for one run of full messages. turn is nil unless the other end is waiting for one.
@@ -208,24 +232,24 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 	var turn chan<- struct{}
 	for overdue, waits := false, false; ; {
 		news := &News{Reached: at}
-		moreRoutes := m.cfg.Directory.Changed()
+		moreRoutes := n.m.cfg.Directory.Changed()
 		if turn != nil && x.hasTurn.Load() {
-			news.Sums, turn, overdue = m.cfg.Directory.Sums(), nil, true
+			news.Sums, turn, overdue = n.m.cfg.Directory.Sums(), nil, true
 		}
-		if shared == nil && x.compares && m.cfg.Directory.Position()-at.Routes > manyRoutes {
-			if !waits && !m.beginning() {
+		if shared == nil && x.compares && n.m.cfg.Directory.Position()-at.Routes > manyRoutes {
+			if !waits && !n.beginning() {
 				waits, overdue = true, true
 			}
 			news.Withholds, news.WantsSums = true, waits
-		} else if news.Routes, at.Routes = m.cfg.Directory.ChangesBeside(*cmp.Or(shared, new(directory.Shared)), at.Routes, routesPerMessage); len(news.Routes) < routesPerMessage {
+		} else if news.Routes, at.Routes = n.m.cfg.Directory.ChangesBeside(*cmp.Or(shared, new(directory.Shared)), at.Routes, routesPerMessage); len(news.Routes) < routesPerMessage {
 			news.Routes, shared = x.takeOut(news.Routes), nil // a full message says that more is to come
 		}
-		m.mu.Lock()
-		moreRecords := m.spread
-		news.Records, at.Records = m.protocol.News(at.Records), m.roster.position
-		news.Alive = m.aliveHash
-		stores := len(m.roster.alive)
-		m.mu.Unlock()
+		n.m.mu.Lock()
+		moreRecords := n.m.spread
+		news.Records, at.Records = n.m.protocol.News(at.Records), n.m.roster.position
+		news.Alive = n.m.aliveHash
+		stores := len(n.m.roster.alive)
+		n.m.mu.Unlock()
 
 		if overdue || len(news.Routes)+len(news.Records) > 0 {
 			if c.Send(news) != nil {
@@ -244,13 +268,13 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 		case <-moreRoutes:
 		case <-moreRecords:
 		case <-x.asked:
-			turn = m.turn
+			turn = n.turn
 			continue
 		case turn <- struct{}{}:
 			x.hasTurn.Store(true)
 			continue
 		case sums := <-x.sums:
-			shared, waits, overdue = new(m.cfg.Directory.Compare(sums)), false, true
+			shared, waits, overdue = new(n.m.cfg.Directory.Compare(sums)), false, true
 			continue
 		case <-idle.C:
 			overdue = true
@@ -263,17 +287,17 @@ func (m *Membership) sendNews(ctx context.Context, c *transport.Conn, at *Cursor
 	}
 }
 
-// receiveNews learns a long run of routes in a few large steps, which grow with the directory.
-func (m *Membership) receiveNews(c *transport.Conn, x *exchange) {
+// receive learns a long run of routes in a few large steps, which grow with the directory.
+func (n *newsroom) receive(c *transport.Conn, x *exchange) {
 	var routes []*seampb.Route
 	var thrift directory.Thrift
 	var reached *Cursor
 	learn := func() {
-		m.cfg.Directory.LearnAll(routes)
+		n.m.cfg.Directory.LearnAll(routes)
 		routes, thrift = nil, directory.Thrift{}
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.cursors[c.Peer.Store] = reached
+		n.m.mu.Lock()
+		defer n.m.mu.Unlock()
+		n.cursors[c.Peer.Store] = reached
 	}
 	for asked := false; ; {
 		news := new(News)
@@ -285,8 +309,8 @@ func (m *Membership) receiveNews(c *transport.Conn, x *exchange) {
 			return
 		}
 		// Records first, so that a store has an address by the time a route names it.
-		m.hear(news.Records)
-		if m.routesHeard.Add(int64(len(news.Routes))); len(news.Sums) > 0 {
+		n.m.hear(news.Records)
+		if n.routesHeard.Add(int64(len(news.Routes))); len(news.Sums) > 0 {
 			select {
 			case x.sums <- news.Sums:
 			default: // they were not asked for
@@ -296,23 +320,23 @@ func (m *Membership) receiveNews(c *transport.Conn, x *exchange) {
 		if last {
 			x.note(news.Routes)
 		}
-		for _, route := range slices.DeleteFunc(news.Routes, m.cfg.Directory.Knows) {
+		for _, route := range slices.DeleteFunc(news.Routes, n.m.cfg.Directory.Knows) {
 			thrift.Share(route)
 			routes = append(routes, route)
 		}
 		reached = news.Reached
-		if last || m.cfg.Directory.WorthLearning(len(routes)) {
+		if last || n.m.cfg.Directory.WorthLearning(len(routes)) {
 			learn()
 		}
-		m.compareAlive(place{c.Peer.Store, c.Peer.Addr}, news.Alive)
+		n.m.compareAlive(place{c.Peer.Store, c.Peer.Addr}, news.Alive)
 		if news.WantsSums && !asked {
 			signal(x.asked)
 		}
 		if asked = news.WantsSums; last && !news.Withholds {
-			m.mu.Lock()
-			m.informedBy[c.Peer.Store] = true
-			m.mu.Unlock()
-			m.endTurn(x)
+			n.m.mu.Lock()
+			n.informedBy[c.Peer.Store] = true
+			n.m.mu.Unlock()
+			n.endTurn(x)
 		}
 	}
 }
@@ -321,10 +345,10 @@ func (m *Membership) receiveNews(c *transport.Conn, x *exchange) {
 func (m *Membership) Informed() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for p := range m.neighbors {
-		if !m.informedBy[p.store] {
+	for p := range m.news.neighbors {
+		if !m.news.informedBy[p.store] {
 			return false
 		}
 	}
-	return len(m.neighbors) > 0
+	return len(m.news.neighbors) > 0
 }

@@ -28,7 +28,7 @@ func awaitRoutes(hosts []*host, n int) {
 
 func heard(hosts []*host) (routes int) {
 	for _, h := range hosts {
-		routes += int(h.routesHeard.Load())
+		routes += int(h.news.routesHeard.Load())
 	}
 	return routes
 }
@@ -62,7 +62,7 @@ func TestNodesThatEachHaveManyRoutesPoolThem(t *testing.T) {
 	for i, h := range hosts {
 		h.cfg.Directory.LearnAll(tiles(5 * each)[i%5*each:][:each])
 	}
-	eventually(t, "routes to flow", func() bool { return hosts[5].routesHeard.Load() > 0 })
+	eventually(t, "routes to flow", func() bool { return hosts[5].news.routesHeard.Load() > 0 })
 	hosts[5].kill()
 	awaitRoutes(hosts[:5], 5*each)
 }

@@ -75,7 +75,7 @@ func (m *Membership) Refresh() {
 	}
 	m.pending, m.spreadAt = unchanged, now
 	m.spreadRecords()
-	m.keepNeighbors()
+	m.news.keepNeighbors()
 	m.logChanges(old, view)
 }
 
