@@ -104,7 +104,7 @@ func (l *slot) request(sequencer uint64) steps.Lock {
 // lacking returns a use that cannot run under its add lock, or nil.
 func (s *session) lacking(t *Transaction) *use {
 	for i := 0; t.sharing != 0 && i < len(t.uses); i++ {
-		if u := &t.uses[i]; u.slot != nil && u.slot.adds && (!s.isOrdered(u.slot) || !u.fits()) {
+		if u := &t.uses[i]; u.slot != nil && u.slot.adds && (!s.tickets.isOrdered(u.slot) || !u.fits()) {
 			return u
 		}
 	}
@@ -129,8 +129,8 @@ func (s *session) runShort(b *batch, t *Transaction) bool {
 		return s.isNew(t) && s.run(b, t) || t.done
 	}
 	switch u.slot.short, s.news = true, true; {
-	case s.isOrdered(u.slot) && u.cameLate():
-	case (t.yields || !s.isOrdered(u.slot)) && t.misses < mostMisses:
+	case s.tickets.isOrdered(u.slot) && u.cameLate():
+	case (t.yields || !s.tickets.isOrdered(u.slot)) && t.misses < mostMisses:
 		t.misses++
 	case t.yields:
 		return s.sendBack(t, u.slot)

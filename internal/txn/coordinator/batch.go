@@ -156,7 +156,7 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	if t.computes {
 		s.takeKeys(t)
 	}
-	if s.outlastsTicket(t) {
+	if s.tickets.outlastsTicket(t) {
 		return false
 	}
 	if t.see(); t.plan.Timed() { // it shares no timestamp, so that does not depend on what it decides
@@ -174,7 +174,7 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	}
 	ts := t.stamp(s.timestamp(t, goesAhead))
 	if !goesAhead && !t.plan.Timed() && t.hasAddLock() {
-		s.ticketing.unshared++
+		s.tickets.asked.unshared++
 	}
 	s.latest, t.trail.ran, t.trail.session = max(s.latest, ts), s.now, s.id
 	t.run.Outcome.Timestamp, t.ranAt, t.owed = ts, ts, 1
@@ -279,7 +279,7 @@ func (t *Transaction) shares(leg int) bool {
 func (s *session) timestamp(t *Transaction, goesAhead bool) (ts int64) {
 	var shared int64
 	if t.hasAddLock() {
-		ts = s.ticket().From
+		ts = s.tickets.ticket().From
 	}
 	for i := range t.uses {
 		if l := t.uses[i].slot; l != nil && l.shared && goesAhead && t.shares(i) {
@@ -293,7 +293,7 @@ func (s *session) timestamp(t *Transaction, goesAhead bool) (ts int64) {
 	}
 	if shared >= ts {
 		return shared
-	} else if s.ticket() != nil {
+	} else if s.tickets.ticket() != nil {
 		return seampb.CommitSoonest(ts)
 	}
 	return seampb.CommitAt(ts, s.clock)

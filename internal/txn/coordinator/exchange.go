@@ -195,7 +195,7 @@ func (s *session) draftStep(due []*slot, ahead func()) []*slot {
 
 // exchanged takes the answer to a step, key by key.
 func (s *session) exchanged(f *flight, resp *seampb.Response) {
-	if k := s.ticketing; k != nil {
+	if k := s.tickets.asked; k != nil {
 		k.late = append(k.late, func() { s.exchanged(f, resp) })
 		return
 	}
@@ -287,7 +287,7 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory, askedIn uint64) {
 		s.noteBusy(l)
 	}
 	if g.Status == steps.Busy && l.asksToAdd() {
-		s.checkSequencer()
+		s.tickets.checkSequencer()
 	}
 	if l.refusal = g.Status; g.Status == steps.Moved && l.part != nil {
 		return
@@ -301,7 +301,7 @@ func (s *session) granted(l *slot, g *steps.Grant, m *memory, askedIn uint64) {
 	s.clear(l)
 	l.grant, l.memory, l.refusals, l.dropped = g.Timestamp, m, 0, g.Dropped
 	if g.Adds {
-		s.addLocks++
+		s.tickets.addLocks++
 		if l.addLock = (addLock{adds: true, allowed: g.Escrow, askedIn: askedIn}); g.Status == steps.Granted { // or else an earlier Lock took it
 			l.has = l.asked &^ sole
 		}

@@ -53,9 +53,7 @@ type session struct {
 	// drafts are the next round's steps. Those of a full round are made during the Commit, and have its parts.
 	drafts []*flight
 
-	// addLocks counts those among the slots. ticketing is nil unless the next batch has asked for a ticket.
-	addLocks  int
-	ticketing *ticketing
+	tickets ticketDesk
 
 	rounds
 	guessing
@@ -68,7 +66,7 @@ type session struct {
 func (c *Coordinator) open() {
 	s := &session{Coordinator: c, heard: c.cluster.Heard(), byKey: newIndex(), atHome: max(c.now, 1), busyAt: c.now, wakeAt: Never}
 	s.id = &seampb.Session{Home: c.home, Nonce: max(c.cluster.Random(), 1), Coordinator: c.store}
-	c.session = s
+	c.session, s.tickets.s = s, s
 	s.send(s.id.Home, &seampb.SessionStep{Kind: seampb.SessionStep_OPEN, Session: s.id}, nil, func(resp *seampb.Response) {
 		if e := resp.Error; e != nil {
 			s.lose()
@@ -102,11 +100,11 @@ func (s *session) idle() bool {
 // advance takes turns for as long as nothing has to be waited for. It returns when the next is due.
 func (s *session) advance() time.Duration {
 	for !s.over && (s.atHome == 0 || s != s.session) {
-		switch k := s.ticketing; {
+		switch k := s.tickets.asked; {
 		case k != nil && !k.answered && s.now < k.deadline:
 			return k.deadline
 		case k != nil:
-			s.useTicket()
+			s.tickets.use()
 			continue
 		case s.awaited > 0 && s.now < s.deadline:
 			s.prepare()
@@ -118,7 +116,7 @@ func (s *session) advance() time.Duration {
 			s.busyAt = s.now
 		}
 		s.news, s.wakeAt = false, Never
-		if s.mustExchange || s != s.session || !s.askForTicket() && !s.runBatch() {
+		if s.mustExchange || s != s.session || !s.tickets.ask() && !s.runBatch() {
 			s.exchange()
 		}
 	}

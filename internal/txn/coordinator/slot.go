@@ -153,7 +153,7 @@ func (s *session) giveUp(l *slot) {
 func (s *session) clear(l *slot) {
 	const usual = 512
 	if l.adds {
-		s.addLocks--
+		s.tickets.addLocks--
 	}
 	if s.heldBytes -= l.bytes; l.has&steps.WantsItem != 0 && !l.adds {
 		l.forecast.known = l.cell.Version + 1

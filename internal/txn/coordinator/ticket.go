@@ -56,6 +56,14 @@ type sequencing struct {
 	unshared int
 }
 
+// A ticketDesk gets the tickets of one session's batches.
+type ticketDesk struct {
+	s *session
+	// addLocks counts those among the slots. asked is nil unless the next batch has asked for a ticket.
+	addLocks int
+	asked    *ticketing
+}
+
 // A ticketing is a batch's, from when it asks until it has run.
 type ticketing struct {
 	deadline time.Duration
@@ -67,45 +75,45 @@ type ticketing struct {
 	unshared int
 }
 
-// askForTicket reports whether the next batch has to wait for one, or for the name of a sequencer.
-func (s *session) askForTicket() bool {
-	asked := s.timestampsNeeded()
-	if asked == nil && (s.sequencer != 0 || !s.needsSequencer && !s.Shares || s.now < s.seekAt || len(s.active)+s.queue.count == 0) {
+// ask reports whether the next batch has to wait for one, or for the name of a sequencer.
+func (d *ticketDesk) ask() bool {
+	asked := d.timestampsNeeded()
+	if asked == nil && (d.s.sequencer != 0 || !d.s.needsSequencer && !d.s.Shares || d.s.now < d.s.seekAt || len(d.s.active)+d.s.queue.count == 0) {
 		return false
 	} else if asked == nil {
 		asked = new(seampb.Ticket)
 	}
-	k := &ticketing{deadline: s.now + 2*s.patience()}
-	s.ticketing = k
-	s.cluster.Ticket(asked, s.unanswered > 0, func(t *seampb.Ticket) { k.ticket, k.answered = t, true })
+	k := &ticketing{deadline: d.s.now + 2*d.s.patience()}
+	d.asked = k
+	d.s.cluster.Ticket(asked, d.s.unanswered > 0, func(t *seampb.Ticket) { k.ticket, k.answered = t, true })
 	return true
 }
 
 // checkSequencer follows the refusal of an add lock. The holders may have another sequencer by now, and a coordinator
 // that gets no lock asks for no ticket. Nothing waits for the answer.
-func (s *session) checkSequencer() {
-	if s.sequencer == 0 || s.now < s.checkAt {
+func (d *ticketDesk) checkSequencer() {
+	if d.s.sequencer == 0 || d.s.now < d.s.checkAt {
 		return
 	}
-	was := s.sequencer
-	s.checkAt = s.now + s.turn()
-	s.cluster.Ticket(new(seampb.Ticket), false, func(t *seampb.Ticket) {
-		if t != nil && s.sequencer == was {
-			s.sequencer = t.Sequencer
+	was := d.s.sequencer
+	d.s.checkAt = d.s.now + d.s.turn()
+	d.s.cluster.Ticket(new(seampb.Ticket), false, func(t *seampb.Ticket) {
+		if t != nil && d.s.sequencer == was {
+			d.s.sequencer = t.Sequencer
 		}
 	})
 }
 
 // timestampsNeeded returns nil unless a transaction with an add lock could run. It counts the longest chain of those that follow each other on a key.
-func (s *session) timestampsNeeded() *seampb.Ticket {
-	if s.addLocks == 0 {
+func (d *ticketDesk) timestampsNeeded() *seampb.Ticket {
+	if d.addLocks == 0 {
 		return nil
 	}
 	var from int64
 	var longest uint32
-	needed, pass := false, s.passes+1
-	ahead := fetchAhead(s.active, (*Transaction).fetchState, (*Transaction).fetchToMark)
-	for _, t := range s.active {
+	needed, pass := false, d.s.passes+1
+	ahead := fetchAhead(d.s.active, (*Transaction).fetchState, (*Transaction).fetchToMark)
+	for _, t := range d.s.active {
 		if ahead(); t.done || !t.joined || !t.hasLocks() {
 			continue
 		}
@@ -127,49 +135,49 @@ func (s *session) timestampsNeeded() *seampb.Ticket {
 	if !needed {
 		return nil
 	}
-	return &seampb.Ticket{From: from, Count: min(longest+uint32(2*s.unshared)+spareTimestamps, mostTimestamps)}
+	return &seampb.Ticket{From: from, Count: min(longest+uint32(2*d.s.unshared)+spareTimestamps, mostTimestamps)}
 }
 
-// useTicket ends the wait for one, with a batch if any can run. No later batch may have it.
-func (s *session) useTicket() {
-	k := s.ticketing
-	if s.sequencer = k.ticket.GetSequencer(); k.ticket != nil {
-		s.unanswered, s.Stats.Tickets = 0, s.Stats.Tickets+1
-	} else if s.unanswered, s.Stats.MissedTickets = s.unanswered+1, s.Stats.MissedTickets+1; s.unanswered > 1 {
-		s.seekAt = s.now + sequencerRest
+// use ends the wait for one, with a batch if any can run. No later batch may have it.
+func (d *ticketDesk) use() {
+	k := d.asked
+	if d.s.sequencer = k.ticket.GetSequencer(); k.ticket != nil {
+		d.s.unanswered, d.s.Stats.Tickets = 0, d.s.Stats.Tickets+1
+	} else if d.s.unanswered, d.s.Stats.MissedTickets = d.s.unanswered+1, d.s.Stats.MissedTickets+1; d.s.unanswered > 1 {
+		d.s.seekAt = d.s.now + sequencerRest
 	}
-	again := s.unanswered == 1 // the next sequencer is asked first, or the Locks would be exclusive
-	ran := !again && s == s.session && s.runBatch()
-	if s.ticketing, s.unshared = nil, max(k.unshared, s.unshared*7/8); again {
-		s.news = true
+	again := d.s.unanswered == 1 // the next sequencer is asked first, or the Locks would be exclusive
+	ran := !again && d.s == d.s.session && d.s.runBatch()
+	if d.asked, d.s.unshared = nil, max(k.unshared, d.s.unshared*7/8); again {
+		d.s.news = true
 	} else if !ran {
-		s.exchange()
+		d.s.exchange()
 	}
 	for _, take := range k.late {
-		s.news = true
+		d.s.news = true
 		take()
 	}
 }
 
 // ticket returns that of the batch which is running, or nil.
-func (s *session) ticket() *seampb.Ticket {
-	if s.ticketing == nil {
+func (d *ticketDesk) ticket() *seampb.Ticket {
+	if d.asked == nil {
 		return nil
 	}
-	return s.ticketing.ticket
+	return d.asked.ticket
 }
 
 // isOrdered reports whether the batch's ticket is from the sequencer that an add lock names.
-func (s *session) isOrdered(l *slot) bool {
-	return s.ticket() != nil && s.ticket().Sequencer == l.allowed.Sequencer
+func (d *ticketDesk) isOrdered(l *slot) bool {
+	return d.ticket() != nil && d.ticket().Sequencer == l.allowed.Sequencer
 }
 
 // outlastsTicket reports whether a transaction with an add lock might need a later timestamp than the ticket has. It then waits for the next.
-func (s *session) outlastsTicket(t *Transaction) bool {
-	if !t.hasAddLock() || s.timestamp(t, false) <= s.ticket().Through {
+func (d *ticketDesk) outlastsTicket(t *Transaction) bool {
+	if !t.hasAddLock() || d.s.timestamp(t, false) <= d.ticket().Through {
 		return false
 	}
-	s.ticketing.unshared++
-	s.news = true
+	d.asked.unshared++
+	d.s.news = true
 	return true
 }
