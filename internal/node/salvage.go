@@ -67,7 +67,7 @@ func (s salvageService) describeRunning() (*salvage.Description, error) {
 		return nil, err
 	}
 	d := &salvage.Description{Cluster: in.members().ClusterID(), Boot: in.store.Boot(), Members: map[uint64]string{}, Barred: in.members().Barred()}
-	if d.Survivor, err = in.store.Survivor(); err != nil {
+	if d.Survivor, err = in.store.Ending().Survivor(); err != nil {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
 	addEvidence(d.Survivor, in.members().Evidence())
@@ -145,7 +145,7 @@ func (s salvageService) End(ctx context.Context, req *salvage.EndRequest) (*salv
 	if err != nil {
 		return nil, err
 	}
-	return &salvage.EndResponse{}, end(in.id, in.store.End)
+	return &salvage.EndResponse{}, end(in.id, in.store.Ending().End)
 }
 
 type salvageStream = grpc.ClientStreamingServer[salvage.Piece, salvage.Response]
@@ -204,7 +204,7 @@ func (s salvageService) read(stream salvageStream, read func(salvage.Disk, conte
 		if err != nil {
 			return nil, err
 		}
-		return in.store.Salvage(req, readDisk)
+		return in.store.Ending().Salvage(req, readDisk)
 	})
 }
 

@@ -24,12 +24,25 @@ import (
 // Its hearsay follows, which is otherwise only in memory, and may be the one sign that a range has lost writes.
 var endedKey = []byte("ended")
 
+// Ending ends a store, and answers a salvage's questions about it.
+type Ending struct {
+	s *Store
+	// in is the incarnation that the store had ended in when it was opened, or 0. heard is its hearsay from then.
+	in    uint64
+	heard *salvage.Survivor
+	log   *stoppedLog
+}
+
+// Ending returns the part of the store that a salvage speaks to.
+func (s *Store) Ending() *Ending { return &s.ending }
+
 func (s *opening) readEnded(cfg Config, identity *wire.Identity) error {
-	s.hearsayAtEnd, s.endedLog = new(salvage.Survivor), &stoppedLog{disk: cfg.FS.Unwrap(), dir: cfg.Dir, store: identity.Store}
+	s.ending.s = s.Store
+	s.ending.heard, s.ending.log = new(salvage.Survivor), &stoppedLog{disk: cfg.FS.Unwrap(), dir: cfg.Dir, store: identity.Store}
 	if RemainsEnded(cfg.FS, cfg.Dir) { // and it has been mended since
-		s.endedIn = identity.Incarnation
+		s.ending.in = identity.Incarnation
 	}
-	if err := readEnd(s.env.Engine, &s.endedIn, s.hearsayAtEnd); err != nil || !s.Ended() {
+	if err := readEnd(s.env.Engine, &s.ending.in, s.ending.heard); err != nil || !s.Ended() {
 		return err
 	}
 	return s.env.Engine.RebuildPages()
@@ -47,27 +60,27 @@ func readEnd(engine *mvcc.Engine, endedIn *uint64, hearsay *salvage.Survivor) er
 }
 
 // Ended reports whether the store had ended before it was opened.
-func (s *Store) Ended() bool { return s.endedIn != 0 }
+func (s *Store) Ended() bool { return s.ending.in != 0 }
 
 // End records that the cluster has ended, and fails the store with seampb.ErrEnded. It does nothing to one that has Ended.
-func (s *Store) End() error {
-	return s.whileOpen(func() error {
-		s.world.Lock()
-		defer s.world.Unlock()
-		if s.Ended() {
+func (e *Ending) End() error {
+	return e.s.whileOpen(func() error {
+		e.s.world.Lock()
+		defer e.s.world.Unlock()
+		if e.s.Ended() {
 			return nil
 		}
-		record, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(nil, s.env.Incarnation), s.hearsay())
+		record, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(nil, e.s.env.Incarnation), e.hearsay())
 		if err != nil {
 			return err
 		}
-		b := s.env.Engine.NewBatch()
+		b := e.s.env.Engine.NewBatch()
 		b.SetMeta(endedKey, record)
-		if err := errors.Join(b.Commit(), s.env.Engine.Sync()); err != nil {
-			s.fail(err)
+		if err := errors.Join(b.Commit(), e.s.env.Engine.Sync()); err != nil {
+			e.s.fail(err)
 			return err
 		}
-		s.fail(seampb.ErrEnded)
+		e.s.fail(seampb.ErrEnded)
 		return nil
 	})
 }
@@ -82,51 +95,51 @@ func (s *Store) whileOpen(fn func() error) error {
 	return fn()
 }
 
-// receiveAfterEnd takes a batch whose sender or receiver has ended. Stores that were away must end too, or they could
+// receive takes a batch whose sender or receiver has ended. Stores that were away must end too, or they could
 // serve beside the new cluster. They believe only a recorded voter, so the salvage of a copy cannot end its originals.
-func (s *Store) receiveAfterEnd(b *wire.Batch) {
+func (e *Ending) receive(b *wire.Batch) {
 	isSender := func(p *seampb.Process) bool { return p.Store == b.From && p.Incarnation == b.EndedIn }
 	switch {
 	case b.EndedIn == 0:
-		s.network.Send(&wire.Batch{From: s.env.Store, To: b.From, EndedIn: s.endedIn})
-	case !s.Ended() && slices.ContainsFunc(s.Fellows(), isSender):
-		s.runtime.Go(TaskSync, func() { _ = s.End() }) // an error has failed the store
+		e.s.network.Send(&wire.Batch{From: e.s.env.Store, To: b.From, EndedIn: e.in})
+	case !e.s.Ended() && slices.ContainsFunc(e.s.Fellows(), isSender):
+		e.s.runtime.Go(TaskSync, func() { _ = e.End() }) // an error has failed the store
 	}
 }
 
 // Survivor describes the store for a salvage. It stops the workers meanwhile.
-func (s *Store) Survivor() (*salvage.Survivor, error) {
-	v := &salvage.Survivor{Store: s.env.Store, Incarnation: s.env.Incarnation, Ended: s.Ended(), Damaged: s.Damaged(), Past: s.past, RewoundAt: s.rewoundAt, Borrows: true}
-	if s.Ended() {
-		v.Incarnation = s.endedIn
-		proto.Merge(v, s.hearsayAtEnd)
+func (e *Ending) Survivor() (*salvage.Survivor, error) {
+	v := &salvage.Survivor{Store: e.s.env.Store, Incarnation: e.s.env.Incarnation, Ended: e.s.Ended(), Damaged: e.s.Damaged(), Past: e.s.past, RewoundAt: e.s.rewoundAt, Borrows: true}
+	if e.s.Ended() {
+		v.Incarnation = e.in
+		proto.Merge(v, e.heard)
 	}
-	proto.Merge(v, s.hearsay())
-	return v, s.whileOpen(func() error {
-		s.world.Lock()
-		defer s.world.Unlock()
-		for _, r := range s.index.all() {
+	proto.Merge(v, e.hearsay())
+	return v, e.s.whileOpen(func() error {
+		e.s.world.Lock()
+		defer e.s.world.Unlock()
+		for _, r := range e.s.index.all() {
 			if err := describe(v, r); err != nil {
 				return err
 			}
 		}
-		v.System, _ = savedSystem(s.env.Engine) // another store's copy will do
-		return apply.EachReplicaTombstone(s.env.Engine, v.AddTombstone)
+		v.System, _ = savedSystem(e.s.env.Engine) // another store's copy will do
+		return apply.EachReplicaTombstone(e.s.env.Engine, v.AddTombstone)
 	})
 }
 
 // hearsay returns the descriptors that the node has learned, and how far it has heard other disks get.
-func (s *Store) hearsay() *salvage.Survivor {
+func (e *Ending) hearsay() *salvage.Survivor {
 	v := new(salvage.Survivor)
-	for _, route := range s.env.Directory.Span(keys.Span{}, 0) {
+	for _, route := range e.s.env.Directory.Span(keys.Span{}, 0) {
 		v.Known = append(v.Known, route.Range)
 	}
-	if disks := s.env.Disks; disks != nil {
-		processes := s.Fellows()
-		for _, left := range s.past {
-			processes = append(processes, &seampb.Process{Store: s.env.Store, Incarnation: left.Incarnation})
+	if disks := e.s.env.Disks; disks != nil {
+		processes := e.s.Fellows()
+		for _, left := range e.s.past {
+			processes = append(processes, &seampb.Process{Store: e.s.env.Store, Incarnation: left.Incarnation})
 		}
-		cluster := s.env.Cluster()
+		cluster := e.s.env.Cluster()
 		for _, id := range cluster.IDs() {
 			other, _ := cluster.Store(id)
 			processes = append(processes, &seampb.Process{Store: id, Incarnation: other.Incarnation})
@@ -156,12 +169,12 @@ func describe(v *salvage.Survivor, r *replica.Replica) error {
 }
 
 // Salvage answers a request by reading an ended store.
-func (s *Store) Salvage(req *salvage.Request, read func(salvage.Disk) (*salvage.Response, error)) (resp *salvage.Response, err error) {
-	if !s.Ended() || req.Store != s.env.Store || req.Incarnation != s.endedIn {
+func (e *Ending) Salvage(req *salvage.Request, read func(salvage.Disk) (*salvage.Response, error)) (resp *salvage.Response, err error) {
+	if !e.s.Ended() || req.Store != e.s.env.Store || req.Incarnation != e.in {
 		return nil, errNotPlanned
 	}
-	err = s.whileOpen(func() (err error) {
-		resp, err = read(salvageDisk(s.env.Engine, s.endedLog, replay{load: s.draft, rebuilt: s.env.Rebuilt, lent: req.Lent}))
+	err = e.s.whileOpen(func() (err error) {
+		resp, err = read(salvageDisk(e.s.env.Engine, e.log, replay{load: e.draft, rebuilt: e.s.env.Rebuilt, lent: req.Lent}))
 		return err
 	})
 	return resp, err
@@ -173,13 +186,13 @@ func salvageDisk(engine *mvcc.Engine, log *stoppedLog, p replay) salvage.Disk {
 	return salvage.Disk{Engine: engine, Replay: p.run, Stretches: log.outline, Entries: log.entries, IsDamage: isDamage}
 }
 
-func (s *Store) draft(rangeID uint64) *draft {
-	r := s.index.get(rangeID)
+func (e *Ending) draft(rangeID uint64) *draft {
+	r := e.s.index.get(rangeID)
 	if r == nil || !r.View().State.HasData() {
 		return nil
 	}
-	s.world.Lock()
-	defer s.world.Unlock()
+	e.s.world.Lock()
+	defer e.s.world.Unlock()
 	d := &draft{Machine: r.CloneMachine(), applied: r.Raft().Applied().Index}
 	d.tail, d.unread = r.Raft().Log().Unapplied()
 	return d

@@ -31,7 +31,7 @@ func (s *Store) Receive(b *wire.Batch) {
 		return
 	}
 	if s.Ended() || b.EndedIn != 0 {
-		s.receiveAfterEnd(b)
+		s.ending.receive(b)
 		return
 	}
 	if b.Via == s.env.Store && !b.Relayed {

@@ -17,7 +17,6 @@ import (
 	"github.com/seamkv/seam/internal/kv/readindex"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
-	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/snapshot/staging"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -42,10 +41,7 @@ type Store struct {
 	staging     *staging.Area
 	keeper      keeper
 	disks       disks
-	// endedIn is the incarnation that the store had ended in when it was opened, or 0.
-	endedIn      uint64
-	hearsayAtEnd *salvage.Survivor
-	endedLog     *stoppedLog
+	ending      Ending
 
 	_ prefetch.Gap
 	// world is held shared by a worker in a round, and exclusively by one that

@@ -29,7 +29,7 @@ func (c *Cluster) end() {
 		if n := c.Nodes[i]; n.process != nil && !n.Store().Ended() {
 			n.Disarm()
 			c.Logf("%s: told to end", n.Name)
-			n.act(func(p *process) { _ = p.store.End() }) // one that has stopped is told again
+			n.act(func(p *process) { _ = p.store.Ending().End() }) // one that has stopped is told again
 			c.RunFor(c.between(100*time.Microsecond, pick(c, 10*time.Millisecond, time.Second)))
 		}
 	}
@@ -77,7 +77,7 @@ func (c *Cluster) salvage() *salvaged {
 func (s *salvaged) write() (err error) {
 	var survivors []*salvage.Survivor
 	for _, n := range s.c.running() {
-		v, err := n.Store().Survivor()
+		v, err := n.Store().Ending().Survivor()
 		if err != nil {
 			return err
 		}
@@ -112,7 +112,7 @@ func (s *salvaged) Export(requests []*salvage.Request) ([]*salvage.Response, err
 
 func (s *salvaged) ask(requests []*salvage.Request, read func(salvage.Disk, context.Context, *salvage.Request) (*salvage.Response, error)) (responses []*salvage.Response, _ error) {
 	for _, req := range requests {
-		response, err := s.c.byID[req.Store].node.Store().Salvage(req, func(d salvage.Disk) (*salvage.Response, error) { return read(d, context.Background(), req) })
+		response, err := s.c.byID[req.Store].node.Store().Ending().Salvage(req, func(d salvage.Disk) (*salvage.Response, error) { return read(d, context.Background(), req) })
 		if err != nil {
 			return nil, err
 		}
