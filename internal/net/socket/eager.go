@@ -18,6 +18,8 @@ type Conn struct {
 	unsent   atomic.Int64
 	reader   directReader
 	received atomic.Int64
+	// These are the reader's. Read does not wait while hasty is set, and filled says that the last may have left bytes behind.
+	hasty, filled bool
 
 	mu      sync.Mutex
 	direct  directWriter
@@ -51,7 +53,11 @@ func (c *Conn) Unsent() int { return int(c.unsent.Load()) }
 func (c *Conn) Received() int64 { return c.received.Load() }
 
 func (c *Conn) Read(p []byte) (int, error) {
+	if c.hasty && (!c.filled || Unread(c.Conn) == 0) {
+		return 0, errNothingYet
+	}
 	n, err := c.reader.read(c.Conn, p)
+	c.filled = n == len(p)
 	c.received.Add(int64(max(n, 0)))
 	return n, err
 }

@@ -148,6 +148,9 @@ func (p *Port) dispatch(stranger *preauth.Conn) error {
 	}
 	if string(head) != magic {
 		raw.SetDeadline(time.Time{})
+		if state != nil {
+			conn = out.Join(conn)
+		}
 		return p.offer(&Client{Conn: conn, Opening: string(head), TLS: state})
 	}
 	if state != nil && certs.RoleOf(state) != certs.Node {
