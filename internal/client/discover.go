@@ -143,7 +143,7 @@ func (f *finder) learn(resp *seampb.RoutesResponse) (news bool) {
 	f.c.clock.observe(resp.Now, longAgo)
 	news = f.c.nodes.learn(resp.Addresses)
 	for _, route := range resp.Routes {
-		news = f.c.routes.Learn(route) || news
+		news = !f.c.routes.Knows(route) && f.c.routes.Learn(f.c.routes.Pack(route)) || news
 	}
 	return news
 }

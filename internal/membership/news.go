@@ -290,11 +290,10 @@ func (n *newsroom) send(ctx context.Context, c *transport.Conn, at *Cursor, x *e
 // receive learns a long run of routes in a few large steps, which grow with the directory.
 func (n *newsroom) receive(c *transport.Conn, x *exchange) {
 	var routes []*seampb.Route
-	var thrift directory.Thrift
 	var reached *Cursor
 	learn := func() {
 		n.m.cfg.Directory.LearnAll(routes)
-		routes, thrift = nil, directory.Thrift{}
+		routes = nil
 		n.m.mu.Lock()
 		defer n.m.mu.Unlock()
 		n.cursors[c.Peer.Store] = reached
@@ -321,8 +320,7 @@ func (n *newsroom) receive(c *transport.Conn, x *exchange) {
 			x.note(news.Routes)
 		}
 		for _, route := range slices.DeleteFunc(news.Routes, n.m.cfg.Directory.Knows) {
-			thrift.Share(route)
-			routes = append(routes, route)
+			routes = append(routes, n.m.cfg.Directory.Pack(route))
 		}
 		reached = news.Reached
 		if last || n.m.cfg.Directory.WorthLearning(len(routes)) {

@@ -3,7 +3,6 @@ package directory
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -32,7 +31,7 @@ func (t *Table) LearnAll(routes []*seampb.Route) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	seq, index := t.seq, t.index.Load()
-	merged := make([]piece, 0, 3*(len(t.entries)+len(routes))/2+1)
+	merged := make([]piece, 0, 3*(t.learned.len()+len(routes))/2+1)
 	// reach copies old pieces until merged covers the keys before an end.
 	var ahead []piece
 	var buffer [256]piece
@@ -173,33 +172,4 @@ func fetchRoute(route *seampb.Route, depth int) {
 			prefetch.Value(m)
 		}
 	}
-}
-
-// A Thrift makes routes share what they have in common, which is a third of their memory and half of their objects.
-type Thrift struct {
-	members map[string][]*seampb.Member
-	cluster string
-	key     []byte
-}
-
-// Share changes a route that has just been decoded, but not what it says.
-func (t *Thrift) Share(route *seampb.Route) {
-	d := route.Range
-	if d.Cluster != t.cluster {
-		t.cluster = d.Cluster
-	}
-	d.Cluster, t.key = t.cluster, t.key[:0]
-	for _, m := range d.Members {
-		size := m.SizeVT()
-		t.key = append(binary.AppendUvarint(t.key, uint64(size)), make([]byte, size)...)
-		_, _ = m.MarshalToSizedBufferVT(t.key) // it fills the end, which has room
-	}
-	if same, ok := t.members[string(t.key)]; ok {
-		d.Members = same
-		return
-	} else if t.members == nil {
-		t.members = map[string][]*seampb.Member{}
-	}
-	d.Members = slices.Clip(d.Members)
-	t.members[string(t.key)] = d.Members
 }

@@ -28,7 +28,6 @@ func BenchmarkLearnMany(b *testing.B) {
 		table.Sums()
 		var routes []*seampb.Route
 		var sent []byte
-		var thrift Thrift
 		members := []*seampb.Member{{Replica: 1}, {Replica: 2}, {Replica: 3}}
 		for n := range *ranges {
 			i := n * 7919 % *ranges
@@ -41,15 +40,16 @@ func BenchmarkLearnMany(b *testing.B) {
 			if _, err := told.MarshalToSizedBufferVT(sent); err != nil || heard.UnmarshalVT(sent) != nil || table.Knows(heard) {
 				b.Fatal(heard, err)
 			}
-			thrift.Share(heard)
-			if routes = append(routes, heard); table.WorthLearning(len(routes)) || n+1 == *ranges {
+			if routes = append(routes, table.Pack(heard)); table.WorthLearning(len(routes)) || n+1 == *ranges {
 				table.LearnAll(routes)
 				routes = nil
 			}
 		}
 		b.ReportMetric(cpu()-spent, "cpu-s")
 		var m runtime.MemStats
+		spent = cpu()
 		runtime.GC()
+		b.ReportMetric(cpu()-spent, "cpu-s/collection")
 		runtime.ReadMemStats(&m)
 		b.ReportMetric(float64(m.HeapAlloc)/float64(table.Len()), "B/route")
 	}

@@ -33,8 +33,10 @@ func (t *Table) sum(e *entry) {
 func (t *Table) folded(parts int) []uint64 {
 	if t.sums == nil {
 		t.sums = make([]uint64, mostParts)
-		for _, e := range t.entries {
-			t.sum(e)
+		for _, e := range t.learned.entries {
+			if e.route != nil {
+				t.sum(&e)
+			}
 		}
 	}
 	sums := make([]uint64, parts)
@@ -48,7 +50,7 @@ func (t *Table) folded(parts int) []uint64 {
 func (t *Table) Sums() []uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.folded(min(1<<bits.Len(uint(len(t.entries)/routesInPart)), mostParts))
+	return t.folded(min(1<<bits.Len(uint(t.learned.len()/routesInPart)), mostParts))
 }
 
 // Shared is some routes of a table that another is known to have had. The zero value has none.

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/google/btree"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -21,12 +19,12 @@ import (
 // concurrent use, and lookups take no lock. Routes passed to it or returned by
 // it must not be changed.
 type Table struct {
-	index atomic.Pointer[keys.Map[*seampb.Route]] // replaced under mu
-	size  atomic.Int64
+	index  atomic.Pointer[keys.Map[*seampb.Route]] // replaced under mu
+	size   atomic.Int64
+	common common
 
 	mu      sync.Mutex
-	entries map[*seampb.Route]*entry // the routes in the index
-	bySeq   *btree.BTreeG[*entry]
+	learned history
 	seq     uint64
 	voters  voterSets
 	sums    []uint64      // by part, and nil until someone asks
@@ -34,21 +32,9 @@ type Table struct {
 	cluster *string       // nil if routes of any cluster are taken
 }
 
-// An entry is a route, when it was learned, and how many pieces it still has.
-type entry struct {
-	route  *seampb.Route
-	seq    uint64
-	pieces int32
-	part   uint32
-}
-
 // New returns an empty table.
 func New() *Table {
-	t := &Table{
-		entries: make(map[*seampb.Route]*entry),
-		bySeq:   btree.NewG(16, func(a, b *entry) bool { return a.seq < b.seq }),
-		voters:  voterSets{routes: make(map[string]int)},
-	}
+	t := &Table{voters: voterSets{routes: make(map[string]int)}}
 	t.index.Store(keys.NewMap[*seampb.Route]())
 	return t
 }
@@ -70,11 +56,10 @@ func (t *Table) Forget() {
 }
 
 func (t *Table) forget() {
-	clear(t.entries)
+	t.learned = history{}
 	clear(t.sums)
 	clear(t.voters.routes)
 	t.voters.listed = nil
-	t.bySeq.Clear(false)
 	t.size.Store(0)
 	t.index.Store(keys.NewMap[*seampb.Route]())
 }
@@ -126,11 +111,10 @@ func (t *Table) isForeign(route *seampb.Route) bool {
 // enter records a route that is news, and returns what becomes of the pieces that it overlaps.
 func (t *Table) enter(route *seampb.Route, old []piece) []piece {
 	t.seq++
-	e := &entry{route: route, seq: t.seq, part: partOf(route)}
-	t.entries[route] = e
-	t.bySeq.ReplaceOrInsert(e)
+	e := entry{route: route, seq: t.seq, part: partOf(route)}
+	t.learned.add(e)
 	t.voters.count(route, +1)
-	t.sum(e)
+	t.sum(&e)
 	replacement := overlay(old, route)
 	t.count(replacement, +1)
 	t.count(old, -1)
@@ -139,7 +123,7 @@ func (t *Table) enter(route *seampb.Route, old []piece) []piece {
 
 func (t *Table) publish(index *keys.Map[*seampb.Route]) {
 	t.index.Store(index)
-	t.size.Store(int64(len(t.entries)))
+	t.size.Store(int64(t.learned.len()))
 	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil
@@ -187,12 +171,11 @@ func overlay(pieces []piece, route *seampb.Route) (result []piece) {
 // count notes that pieces have come or gone, and forgets routes that have none left.
 func (t *Table) count(pieces []piece, delta int32) {
 	for _, p := range pieces {
-		if e := t.entries[p.Value]; e != nil {
+		if e := t.learned.find(p.Value); e != nil {
 			if e.pieces += delta; e.pieces == 0 {
-				delete(t.entries, p.Value)
-				t.bySeq.Delete(e)
 				t.voters.count(e.route, -1)
 				t.sum(e)
+				t.learned.remove(e)
 			}
 		}
 	}
@@ -274,19 +257,16 @@ const walkedAtOnce = 4096
 func (t *Table) ChangesBeside(shared Shared, since uint64, limit int) (routes []*seampb.Route, next uint64) {
 	for more := true; more; since = next {
 		t.mu.Lock()
-		walked := 0
 		next, more = t.seq, false
-		t.bySeq.AscendGreaterOrEqual(&entry{seq: since + 1}, func(e *entry) bool {
-			if !shared.has(e) {
+		for i, e := range t.learned.after(since) {
+			if e.route != nil && !shared.has(&e) {
 				routes = append(routes, e.route)
 			}
-			full := limit > 0 && len(routes) == limit
-			if walked++; !full && walked < walkedAtOnce {
-				return true
+			if full := limit > 0 && len(routes) == limit; full || i+1 == walkedAtOnce {
+				next, more = e.seq, !full
+				break
 			}
-			next, more = e.seq, !full
-			return false
-		})
+		}
 		t.mu.Unlock()
 	}
 	return routes, next
