@@ -155,7 +155,7 @@ func (s *session) backup(ctx context.Context, req *seampb.StartBackupRequest, de
 		fmt.Fprintf(s.err, "warning: this backup leaves no pin, as %d other places have one, so the next may be full\n", system.MaxBackups)
 	}
 	for err == nil {
-		if err = s.printBackup(j); err != nil || !req.Follow || detach {
+		if err = s.printBackup(j, req.Follow && detach); err != nil || !req.Follow || detach {
 			return err
 		}
 		printed := j.Latest
@@ -169,7 +169,7 @@ func (s *session) backup(ctx context.Context, req *seampb.StartBackupRequest, de
 	return err
 }
 
-func (s *session) printBackup(j *seampb.BackupJob) error {
+func (s *session) printBackup(j *seampb.BackupJob, detaching bool) error {
 	b, what := describeBackup(j), "what had changed"
 	if b.Full {
 		what = "everything"
@@ -178,7 +178,9 @@ func (s *session) printBackup(j *seampb.BackupJob) error {
 	if b.Encrypted {
 		text += fmt.Sprintf(" It is encrypted to %s.", plural(len(b.Recipients), "recipient"))
 	}
-	if !j.Follow && j.Pin > 0 {
+	if detaching {
+		text += "\nThe cluster goes on adding the changes, until \"seam backup stop\"."
+	} else if !j.Follow && j.Pin > 0 {
 		text += fmt.Sprintf("\nHistory is pinned until %s, so that another backup to this place need copy only changes.", clockTime(j.Progressed+j.Pin))
 	}
 	return s.printApplied(b, "%s", text)

@@ -115,7 +115,7 @@ func newBackupVerify() *cobra.Command {
 			fmt.Fprintln(s.err, "warning: the place is not encrypted, so the identity was not used")
 		}
 		result := map[string]any{"ok": true, "encrypted": encrypted, "manifests": len(timeline), "timestamp": stamp(timeline.Latest().Timestamp)}
-		return s.print(result, "Checked %s, with all their data. Nothing is damaged or missing.", plural(len(timeline), "manifest"))
+		return s.print(result, "Checked %s, and all the data. Nothing is damaged or missing.", plural(len(timeline), "manifest"))
 	})
 	addIdentity(cmd)
 	return cmd

@@ -52,14 +52,21 @@ func (c statusJSON) writeUpgrade(w io.Writer) {
 	}
 	for _, build := range slices.Sorted(maps.Keys(builds)) {
 		if addrs := builds[build]; len(builds) > 1 {
-			fmt.Fprintf(w, "Seam %s runs on %s, such as %s.\n", build, plural(len(addrs), "node"), strings.Join(addrs[:min(len(addrs), 3)], ", "))
+			fmt.Fprintf(w, "Seam %s runs on %s: %s.\n", build, plural(len(addrs), "node"), firstFew(addrs))
 		}
 	}
 	switch {
 	case c.Version == 0 || newest == c.Version:
 	case len(behind) > 0:
-		fmt.Fprintf(w, "The cluster is at version %d, and stays there until %s can run at a newer one, among them %s.\n", c.Version, plural(len(behind), "more node"), behind[0])
+		fmt.Fprintf(w, "The cluster is at version %d, and stays there until %s can run at a newer one: %s.\n", c.Version, plural(len(behind), "more node"), firstFew(behind))
 	default:
-		fmt.Fprintf(w, "The cluster is at version %d, and its nodes can still go back. \"seam upgrade\" takes it to version %d for good. Some fixes are off until then.\n", c.Version, newest)
+		fmt.Fprintf(w, "The cluster is at version %d, and its nodes can still go back. \"seam upgrade\" takes it to version %d for good. The new release's features and some of its fixes are off until then.\n", c.Version, newest)
 	}
+}
+
+func firstFew(addrs []string) string {
+	if len(addrs) > 3 {
+		return strings.Join(addrs[:3], ", ") + " and others"
+	}
+	return strings.Join(addrs, ", ")
 }

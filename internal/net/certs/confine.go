@@ -101,6 +101,9 @@ func (g *Grant) ConfineTxn(t *seampb.Txn) error {
 			break
 		}
 	}
+	if d, is := errors.AsType[*denial](err); is && d.why == outside && len(t.GetRequestId()) > 0 && bytes.Equal(d.span.Start, t.RequestId) {
+		return fmt.Errorf("%w, and a transaction's request ID counts as a key", err)
+	}
 	if err != nil || len(g.AppendOnly) == 0 {
 		return err
 	}

@@ -6,8 +6,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/url"
+	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/version"
 )
@@ -39,6 +41,16 @@ func TestAppendOnlyIsNeverTakenForMore(t *testing.T) {
 	for _, role := range []Role{Admin, Node} {
 		if g, _ := grantOf(role); g.Role != "" {
 			t.Errorf("an append-only %s is taken for a %s", role, g.Role)
+		}
+	}
+}
+
+func TestRefusalSaysWhenTheRequestIDIsOutside(t *testing.T) {
+	g := Grant{Role: Client, Prefixes: [][]byte{[]byte("acct/")}}
+	for key, blamed := range map[string]bool{"acct/1": true, "other": false} {
+		err := g.ConfineTxn(&seampb.Txn{RequestId: []byte("rent"), Then: []*seampb.Step{{Kind: seampb.Step_PUT, Key: []byte(key)}}})
+		if err == nil || strings.Contains(err.Error(), "request ID") != blamed {
+			t.Errorf("a put of %q gives %v", key, err)
 		}
 	}
 }

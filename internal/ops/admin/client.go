@@ -269,11 +269,13 @@ func (c *Client) routesOf(ctx context.Context, span keys.Span) (*seampb.RoutesRe
 // Plain words a client's account of a failed connection for an operator, and leaves
 // any other message as it is.
 func Plain(message string) string {
+	const badCertificate, refusedCertificate = "remote error: tls: bad certificate", "the node refuses this certificate, which may be revoked or expired"
 	before, reason, ok := strings.Cut(message, "connection error: desc = ")
 	switch {
 	case !ok: // the Go client's words, if any
 		return strings.NewReplacer(
 			"tls: first record does not look like a TLS handshake", "the node does not use TLS: use --insecure",
+			badCertificate, refusedCertificate,
 			"hung up on plain text", "hung up: if it uses TLS, use --certs").Replace(message)
 	case strings.Contains(reason, "connection refused"):
 		reason = "connection refused"
@@ -282,5 +284,5 @@ func Plain(message string) string {
 	case strings.Contains(reason, "error reading server preface") && !strings.Contains(reason, "tls:"):
 		reason = "the node hung up: if it uses TLS, use --certs"
 	}
-	return before + strings.NewReplacer("transport: ", "", `"`, "", `\`, "").Replace(reason)
+	return before + strings.NewReplacer("transport: ", "", `"`, "", `\`, "", badCertificate, refusedCertificate).Replace(reason)
 }
