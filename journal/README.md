@@ -4,26 +4,21 @@ Each file in `decisions/` is one design decision: the problem, the options with 
 `runs/` has measurements, and `reviews/` has what second readers and testers found. A file tells
 of the code as it was then, and names the commit where that matters. What is true now is in [the manual](../docs/README.md). Bug reports are in `bugs/`, and have [an index](bugs/README.md).
 
+The tests, reviews and verdicts that these entries describe were made by language models. Where one speaks of a tester, a reviewer or a second reader, that was a model which had not written the code.
+
 Older entries use older words and file names, such as witness (for the sync counter), life, grave, horizon and sweep. [structure](decisions/structure.md#the-older-words) gives
 the present one for each.
 
 With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.md), [returning-disks](decisions/returning-disks.md) and
 [tail-latency](decisions/tail-latency.md).
 
-## Keeping the promises
+## Ranges, replicas and reads
 
 | | the question |
 | --- | --- |
 | [design-details](decisions/design-details.md) | What are the finer points of the rules in the architecture? |
 | [merge-by-majority](decisions/merge-by-majority.md) | How can two ranges merge while one of their three stores is down? |
 | [workers-and-exclusive-steps](decisions/workers-and-exclusive-steps.md) | What keeps two replicas on one store from racing? |
-| [returning-disks](decisions/returning-disks.md) | What may a node do that comes back with an old copy of its disk? |
-| [identity](decisions/identity.md) | Who is a store, when addresses are reused and folders are copied? |
-| [copies](decisions/copies.md) | When may a copy replace its original, and when may kept data go? |
-| [irreversible-steps](decisions/irreversible-steps.md) | What proof does each step need that cannot be undone? |
-| [giving-up-a-store](decisions/giving-up-a-store.md) | When may a store that is damaged, gone or ousted be set aside? |
-| [no-remnants](decisions/no-remnants.md) | When may a replica clear keys that may have no other copy? |
-| [one-rule-for-disputes](decisions/one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
 | [parts-of-a-replica](decisions/parts-of-a-replica.md) | Where should a replica be cut, so that its parts can change one at a time? |
 | [parts-of-raft](decisions/parts-of-raft.md) | Where should a Raft group of 281 methods be cut, and what did that cost? |
 | [parts-of-the-store](decisions/parts-of-the-store.md) | Where were the store and the engine cut, and what is still tangled? |
@@ -31,6 +26,12 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [witnessed-reads](decisions/witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](decisions/scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
 | [small-reads](decisions/small-reads.md) | How is a current read of a few keys made without fencing their ranges? |
+| [reverse-scans](decisions/reverse-scans.md) | How does a scan go from the last key to the first? |
+
+## Transactions and request IDs
+
+| | the question |
+| --- | --- |
 | [batched-transactions](decisions/batched-transactions.md) | How does one node run all the transfers, and what did that gain? |
 | [coordinator-speed](decisions/coordinator-speed.md) | Where does a round of transfers spend its time, and what shortened it? |
 | [overlapping-rounds](decisions/overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
@@ -40,12 +41,31 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [payrolls](decisions/payrolls.md) | How does a transaction of thousands of keys not hold up small ones? |
 | [fleeting-records](decisions/fleeting-records.md) | Must a lock that lasts 10 ms pass through the write buffer? |
 | [computed-keys](decisions/computed-keys.md) | How is a key locked that holds a sequence number or the commit time? |
-| [expiry](decisions/expiry.md) | How do holds and keys expire, when no answer may depend on a clock? |
 | [slow-payments](decisions/slow-payments.md) | Where is a payment counted, so that the figures are those that callers see? |
 | [a-node-coordinates](decisions/a-node-coordinates.md) | How does any language make a safe payment, and what did that cost the Go client? |
 | [exactly-once](decisions/exactly-once.md) | How does a retried write apply once, without a record for every write? |
+| [request-ids](decisions/request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
+
+## Disks that return, fail or lie
+
+| | the question |
+| --- | --- |
+| [returning-disks](decisions/returning-disks.md) | What may a node do that comes back with an old copy of its disk? |
+| [identity](decisions/identity.md) | Who is a store, when addresses are reused and folders are copied? |
+| [copies](decisions/copies.md) | When may a copy replace its original, and when may kept data go? |
+| [irreversible-steps](decisions/irreversible-steps.md) | What proof does each step need that cannot be undone? |
+| [giving-up-a-store](decisions/giving-up-a-store.md) | When may a store that is damaged, gone or ousted be set aside? |
+| [no-remnants](decisions/no-remnants.md) | When may a replica clear keys that may have no other copy? |
+| [one-rule-for-disputes](decisions/one-rule-for-disputes.md) | What follows when replicas differ, however many there are? |
 | [failing-disks](decisions/failing-disks.md) | What does a node do when its disk fails? |
 | [damaged-disks](decisions/damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |
+| [halting](decisions/halting.md) | What does a replica do with an entry that it cannot apply? |
+| [looking-after-itself](decisions/looking-after-itself.md) | What does a range do by itself about a wrong replica, a full disk, or a learner that stalls? |
+
+## Access and hostile callers
+
+| | the question |
+| --- | --- |
 | [hostile-writes](decisions/hostile-writes.md) | Can a client's write stop all three replicas? |
 | [memory](decisions/memory.md) | Who owns `node.memory`, and why is the gRPC server still our own? |
 | [scan-buffers](decisions/scan-buffers.md) | What bounds the blocks that running scans hold? |
@@ -53,22 +73,22 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [access](decisions/access.md) | Who may do what, and how does trust end? |
 | [append-only](decisions/append-only.md) | How can a certificate pay, and never rewrite the journal? |
 | [encryption](decisions/encryption.md) | How are backups encrypted, if the nodes must check them and have no key? |
+| [strangers](decisions/strangers.md) | What can somebody without a certificate make a node do? |
+| [crowds](decisions/crowds.md) | Who is served when a crowd asks for more than fits in memory? |
+
+## Time, history and upgrades
+
+| | the question |
+| --- | --- |
+| [expiry](decisions/expiry.md) | How do holds and keys expire, when no answer may depend on a clock? |
 | [upgrades](decisions/upgrades.md) | How does a cluster move to a new format? |
 | [dropping-a-release](decisions/dropping-a-release.md) | How does a release stop being a peer? |
 | [old-folders](decisions/old-folders.md) | How do the folders of 9dd52c34 open for ever? |
-| [strangers](decisions/strangers.md) | What can somebody without a certificate make a node do? |
 | [clocks](decisions/clocks.md) | What may a wrong clock, or a caller's word on the time, cost? |
 | [round-timestamps](decisions/round-timestamps.md) | How does a revision survive jq and JavaScript? |
-| [reverse-scans](decisions/reverse-scans.md) | How does a scan go from the last key to the first? |
-| [crowds](decisions/crowds.md) | Who is served when a crowd asks for more than fits in memory? |
-| [request-ids](decisions/request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
 | [system-keyspace](decisions/system-keyspace.md) | Where does a cluster keep its settings and audit trail, when users may have any key? |
 | [pins](decisions/pins.md) | How is history kept for a reader, without a request ever waiting for that? |
 | [cursors](decisions/cursors.md) | How is one span's history kept for a reader that is away? |
-| [archives](decisions/archives.md) | How does a command move a prefix out, beside late writers, and survive being killed? |
-| [backups-at-size](decisions/backups-at-size.md) | How does a following backup keep its place small, and go on beside a lost range? |
-| [halting](decisions/halting.md) | What does a replica do with an entry that it cannot apply? |
-| [looking-after-itself](decisions/looking-after-itself.md) | And about a wrong replica, a full disk, or a learner that stalls? |
 
 ## Backups, feeds and lost majorities
 
@@ -77,6 +97,8 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [backups](decisions/backups.md) | How is a running cluster copied at one timestamp, followed, and restored to any time? |
 | [copies and their backups](decisions/copies-and-their-backups.md) | How does a cluster tell its own backups from those of a copy of its folders? |
 | [trusting a place](decisions/trusting-a-place.md) | How do the nodes know that a backup is in the right place, and whole? |
+| [archives](decisions/archives.md) | How does a command move a prefix out, beside late writers, and survive being killed? |
+| [backups-at-size](decisions/backups-at-size.md) | How does a following backup keep its place small, and go on beside a lost range? |
 | [feed](decisions/feed.md) | How does a reader get every change once and in order, with no state in the ranges? |
 | [lost-majority](decisions/lost-majority.md) | Why does no command let a range go on without a safe quorum, and which promises did that change? |
 | [salvage](decisions/salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |
@@ -215,7 +237,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [promise-list](reviews/promise-list.md) | What exactly is promised, and which test checks each promise? |
 | [admitted](reviews/admitted.md) | How does each defect stand that the journal had admitted, and each failure that it had not explained? |
 | [core-read-afresh](reviews/core-read-afresh.md) | What did a fresh reading of Raft, snapshots and merges try, and find? |
-| [review-of-raft](reviews/review-of-raft.md) | What did a second one find, with faults that the simulator lacks? |
+| [review-of-raft](reviews/review-of-raft.md) | What did a second reading of Raft find, with faults that the simulator lacks? |
 | [review-of-salvage](reviews/review-of-salvage.md) | What held when a tester tried to break salvage and restore? |
 | [review-of-salvage-tails](reviews/review-of-salvage-tails.md) | Does a salvage hold when splits, merges and moves are half done? |
 | [review-of-request-ids](reviews/review-of-request-ids.md) | Does a request ID apply once through every interface, also when its key spills? |

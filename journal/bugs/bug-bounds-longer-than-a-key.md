@@ -1,6 +1,6 @@
 # A bound just after the longest key was taken for a key
 
-**How it showed.** Testers of the client and of the core gave the leads. A span may start at 4,097 bytes, which is one more than a key may have.
+**How it showed.** Independent tests of the client and of the core gave the clues. A span may start at 4,097 bytes, which is one more than a key may have.
 
 - On a real process, named span deletes from such bounds made a range split at one. `seam range merge` there said "the key has 4097 bytes".
 - An etcd `Txn` that could have written, but only read a span from such a bound, got `InvalidArgument`.

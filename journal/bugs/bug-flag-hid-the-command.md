@@ -1,6 +1,6 @@
 # A flag before the command ran another command
 
-**How it showed.** A tester of the client gave the lead, from reading. On a real process, `seam --escaped get del` deleted the key `get`, and printed `OK`.
+**How it showed.** An independent test of the client gave the clue, from reading. On a real process, `seam --escaped get del` deleted the key `get`, and printed `OK`.
 `seam node --force drain remove` and `seam range --yes list recover` also ran their last word.
 
 **The cause.** In looking for the command, cobra takes any flag that it does not know yet to have the next word as its value. The command that it found then read the flag as a switch, and the skipped name as an argument.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A developer's routine run of the simulator found it: seed 5212, at d4d48e6c. Range 6 lived for half a second on A, C and D. D never heard of it. C was then restored from before it, and twenty seconds later A was restored from its lifetime.
+A routine run of the simulator found it: seed 5212, at d4d48e6c. Range 6 lived for half a second on A, C and D. D never heard of it. C was then restored from before it, and twenty seconds later A was restored from its lifetime.
 C and D made empty replicas, and elected A. The simulator saw a leader that lacked committed entries.
 
 It could commit nothing there, since C and D had newer replicas of those keys and would have refused its snapshots. But if the keys have moved to other stores, nothing is in the way.

@@ -1,6 +1,6 @@
 # After a forfeit, a node deleted copies that may have been the last of some writes
 
-**How it showed.** A developer found it by reading, while listing [what a recovery guards against and a forfeit did not](bug-range-ids-given-twice.md#what-else-goes-back-with-an-old-log).
+**How it showed.** It was found by reading, while listing [what a recovery guards against and a forfeit did not](bug-range-ids-given-twice.md#what-else-goes-back-with-an-old-log).
 A node deletes a remnant, a copy of a replica or a released folder once the ranges confirm that its keys are fully replicated. After `seam init --force` those ranges may have gone back to before its writes.
 The operator had given them up, so no promise was broken, but the last way to read them went unasked.
 

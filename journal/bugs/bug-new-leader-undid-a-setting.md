@@ -1,6 +1,6 @@
 # A new leader undid a change of the number of replicas
 
-**Who found it.** The independent test of the core gave the lead: just after `replicas` went from 5 to 3, a range went to 3 and then back to 5.
+**Who found it.** The independent test of the core gave the clue: just after `replicas` went from 5 to 3, a range went to 3 and then back to 5.
 
 **How it showed.** In the simulator, a range took `replicas=5` and was handed to a node that had not yet polled. That node set it back to 3 until its next poll. No data was at risk, but the range could drop a voter that it had just been given.
 

@@ -1,6 +1,6 @@
 # An old disk counted once its store had another process
 
-**How it showed.** A developer who was fixing [another bug](bug-newest-disks-seemed-old.md) found it by reading, and a test of whole nodes then lost an acknowledged write three times of three (P2, P9).
+**How it showed.** It was found by reading, during the fix of [another bug](bug-newest-disks-seemed-old.md), and a test of whole nodes then lost an acknowledged write three times of three (P2, P9).
 C led, and was deposed unawares. A and B acknowledged a write, and were both restored. They acknowledged C's entries, which rightly did not commit, as C knew both disks to be old.
 A then rebooted, and C heard of that before it heard from the new process's replica. C committed its entries, and answered a current read without the write.
 

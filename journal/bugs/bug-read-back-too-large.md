@@ -1,6 +1,6 @@
 # The drill of one full disk could not read its data back
 
-**How it showed.** `disk-one-full` met every demand of its own, and then failed in reading everything back. It failed the same way at 59bf68e, before this round's fixes.
+**How it showed.** `disk-one-full` met every demand of its own, and then failed in reading everything back. It failed the same way at 59bf68e, before the later fixes.
 
 **The cause** is in the test. It asked the etcd API for pages of 2,000 keys, and its values have 50 KiB. That is 100 MiB, and a node with the drill's memory refuses a response of more than 48 MiB,
 and says to set a limit. The refusal is what keeps one request from exhausting a node, so it stays.

@@ -1,6 +1,6 @@
 # A node that restarted on the small side of a partition was ready
 
-**Who found it.** The independent test of the clients gave the lead, from reading.
+**Who found it.** The independent test of the clients gave the clue, from reading.
 
 **How it showed.** Two of five nodes reached only each other, and were a majority of one range. One was restarted, and passed `/readyz` though it had caught up in none of its other ranges. A rollout would have gone on to the next node, and stopped those. No answer was wrong.
 

@@ -1,6 +1,6 @@
 # A recovery said for ever that it could be run again
 
-**How it showed.** A tester of the operator's tools gave the lead, from a run on real processes. The only survivor rebooted once its ranges were rebuilt. Each `seam range recover` then took over a minute to say that it was "not finished, and can be run again".
+**How it showed.** An independent test of the operator's tools gave the clue, from a run on real processes. The only survivor rebooted once its ranges were rebuilt. Each `seam range recover` then took over a minute to say that it was "not finished, and can be run again".
 
 **The cause.** A sole voter that reboots while its `--join` nodes are away [waits for them or for a word](../../docs/runbooks.md#the-only-node-waits). Only status and the log said so.
 

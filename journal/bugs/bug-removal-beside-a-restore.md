@@ -41,7 +41,7 @@ So a doubt that is recorded at the removal refuses both, and a command that refu
 
 ## A second attempt: traces
 
-A developer built that, and it is not in the product either. Dated IDs left [traces](bug-undated-id-applied-again.md) too, each trace kept its transaction's timestamp, and every vote looked for one.
+That was built, and it is not in the product either. Dated IDs left [traces](bug-undated-id-applied-again.md) too, each trace kept its transaction's timestamp, and every vote looked for one.
 The home refused a request that had a trace and no record, unless the record might have expired. That cannot happen unless something was lost, so it needs no doubt, no era and no change to the command.
 
 | case, as in the test | what happened, in three runs of three |

@@ -1,6 +1,6 @@
 # Renewing certificates left no way to revoke the old ones
 
-**How it showed.** A tester of the operator's tools gave the lead, from reading, and a test bore it out. `seam certs` run again overwrote `node.crt`, `admin.crt` and `client.crt`.
+**How it showed.** An independent test of the operator's tools gave the clue, from reading, and a test bore it out. `seam certs` run again overwrote `node.crt`, `admin.crt` and `client.crt`.
 The old ones stayed valid, and revoking one needs its file. The guide's own steps for revoking a node's certificate began by overwriting it.
 
 **The cause.** Renewal is meant to replace them, and nothing kept a copy.

@@ -6,7 +6,7 @@ This is N25 of [the ninth check](../runs/promise-checks.md#the-ninth-check), and
 
 A reader who checked the promises on a starved machine saw eight transactions go unanswered through 75 s of repeats, though three had applied. The faults ran for 68 of those seconds. That run's evidence was lost.
 
-A developer then played it again, with each run on one core beside some busy loops, and in all but the first with a client that logged every step of every named transaction:
+It was then played again, with each run on one core beside some busy loops, and in all but the first with a client that logged every step of every named transaction:
 
     seam-chaos replay --set node.memory=512MiB --nodes 3 --duration 2m --faults slow-hail --seed 555285156
 

@@ -2,7 +2,7 @@
 
 It cost time and no data (P35).
 
-**How it showed.** A developer who was tracing [N25](bug-repeat-needs-longer.md) on real, starved nodes saw repeats whose age lay up to 57 s in the future. One of them was still unanswered after 75 s.
+**How it showed.** A trace of [N25](bug-repeat-needs-longer.md) on real, starved nodes showed repeats whose age lay up to 57 s in the future. One of them was still unanswered after 75 s.
 In the simulator, such a transaction then went unanswered through 30 s of repeats on a sound cluster, while forty other callers took turns at its keys.
 
 **The cause.** A transaction that [stands aside](bug-queue-outlasts-its-callers.md) counts as younger by twice the wait of the last caller that left. After an outage those callers are old, so that is the full minute.

@@ -1,7 +1,7 @@
 # A scan waited at one range's bar while it fenced the others
 
 **How it showed.** In `wide`, on four cores that its 27 nodes saturated, current scans ended with "its writers have waited long for other fences". In the first 44 s, 125 of 336 succeeded,
-where 221 of 376 had before this round's fixes.
+where 221 of 376 had before the recent fixes.
 
 **The cause.** Since F59 a range whose writers are owed time takes no fence, and the fence waited for that. Its scan's other fences stayed up meanwhile, so their writers waited for up to a second,
 and those ranges were barred for the next scan.

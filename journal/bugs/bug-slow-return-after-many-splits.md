@@ -7,7 +7,7 @@ Its first snapshot then took 186 s, against 3.3 s before that fix, and the node 
 
 ## The causes
 
-The developer found the last two by reading, and the tests show them.
+The last two were found by reading, and the tests show them.
 
 - The voters' answers, two for each range, were kept in a list. It was searched for each answer, and again for each range with the store stopped.
 - A voter read a page for one asker at a time, and ignored the others. If many ranges had merged, all of their old replicas asked the same voter, again and again.

@@ -1,6 +1,6 @@
 # A lone survivor that restarts refuses reads at the last write
 
-**How it showed.** A tester of the core gave the lead, from reading. Three real processes each answered a read at a write's timestamp, and were killed. Each was then started alone, and said that it "has not reached the timestamp" (P19). No answer was wrong.
+**How it showed.** An independent test of the core gave the clue, from reading. Three real processes each answered a read at a write's timestamp, and were killed. Each was then started alone, and said that it "has not reached the timestamp" (P19). No answer was wrong.
 
 **The cause.** A commit index was logged only with the next entry or vote. On a quiet range the replica had the entry, but no longer knew that it was committed, however long ago that was, and nobody was left to say so.
 

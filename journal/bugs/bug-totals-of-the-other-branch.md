@@ -1,6 +1,6 @@
 # A transaction is declined for the totals of the branch that it does not take
 
-**How it showed.** A tester of the core gave the lead, from reading. A transaction with no request ID, whose `Else` adds `WithTotal` to two values of 1.5 MiB, gets `ErrReadsTooLarge` though its condition holds (P32). It changes nothing.
+**How it showed.** An independent test of the core gave the clue, from reading. A transaction with no request ID, whose `Else` adds `WithTotal` to two values of 1.5 MiB, gets `ErrReadsTooLarge` though its condition holds (P32). It changes nothing.
 
 **The cause.** An add that wants its total [asks for the whole value](f16-padded-counter.md), and a leg votes before the branch is known.
 

@@ -24,4 +24,4 @@ Nothing: the seal's entry comes a little sooner.
 ## A second reader
 
 It only added to an existing script. By reading, a split that is handled in the same pass over the waiting calls can still get ahead of a seal, which costs the scan one attempt. That was not reproduced.
-`wide` was played again with the seed that had failed. It [fails on four cores as it did before this round](bug-scans-barred-ranges-in-turn.md), and showed another bug, which is fixed.
+`wide` was played again with the seed that had failed. It [fails on four cores as it did before these fixes](bug-scans-barred-ranges-in-turn.md), and showed another bug, which is fixed.

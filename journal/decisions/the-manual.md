@@ -31,3 +31,32 @@ It runs the page's commands in one bash, against two clusters on free ports. It 
 - Statements need a transaction, which the `seam` command cannot send. So the page uses curl, and the test is skipped where there is none. CI installs it.
 
 On two shared cores it passed 20 runs in a row, at about 6 s each. It also passed 60 with five running at once, and 3 under the race detector. It failed, as it should, when one balance on the page was changed.
+
+## Release 0.4
+
+The manual had grown back to 56,000 words, and for the same reason: each feature had added sentences beside the old ones. This time the aim was that a newcomer can parse each sentence, and length came second.
+
+| page | before | after | what was done |
+| --- | --- | --- | --- |
+| README | 1,142 words | about 800 | Its Go program now runs against `seam local`. It had needed three hosts and certificates. |
+| changelog | 2,144 | 1,400 | It is grouped by reader, and the fixes by harm. The steps of older releases went to one page. |
+| architecture | 7,205 | 7,840 | It follows four journeys. Each opens with the steps of one request, and the rules follow. |
+| `earlier-changes.md` | 2,963 | | It is now `upgrading-older.md`, with all else that only a cluster of 0.2 or 0.1 needs. |
+
+**The architecture got longer.** Its 57 rules are cited by code and mutants, and to shorten them again would have made the same riddles. Moving them to a page of their own was weighed, but a rule is hard to read away from the request that it guards.
+
+**The older changes were not deleted**, since Seam promises to open the data of 0.1 and 0.2, and their users must still take those steps. About 35 rows went that asked for no step before the upgrade. A few had facts that no guide gave, which moved there.
+
+**Marking each feature that needs cluster version 4** was tried in the changelog, and dropped: nearly all of them do, and the first list of marks missed several.
+
+### Following the guides
+
+The README, `make demo`, the packages' examples and the commands of the guides to security, backups, the standby, archives, salvage, operations and upgrading from 0.3 were run from a fresh clone. No answer was wrong. These were the stumbles:
+
+- The steps to build against a checkout lacked `go mod tidy`, and so failed.
+- A transfer whose request ID lay outside its certificate's prefixes was refused with a message about keys, although all its keys were allowed. It now names the ID.
+- A revoked certificate gave only "tls: bad certificate".
+- `seam backup --follow --detach` did not say that the backup goes on. The first fix said so on standard error, and three tests failed, since a command that succeeds writes nothing there.
+- The limits said that a cursor has no limit in bytes, which it had gained. The README and the guide to feeds gave different delays for a feed.
+
+The steps for systemd, LUKS, Docker, Kubernetes and Amazon's S3 were not run.

@@ -1022,7 +1022,7 @@ They now name index 1. The test's two demands are as they were. A tester who did
 ## The etcd model's serializable reads
 
 `TestAgainstModel` failed twice on crowded cores, once in 32 runs with sixteen copies on eight. A `serializable` read at a revision got `Unavailable`, "a transaction holds the key". 37 such runs at 2fe6910f passed, which is too few to show a difference.
-A follower waits 30 ms for what it lacks, and then refuses, as the brief allows. The test already repeated such a read for ten seconds if the follower lacked the revision. It now does so too if the follower lacks a transaction's Resolve.
+A follower waits 30 ms for what it lacks, and then refuses, as the guarantees allow. The test already repeated such a read for ten seconds if the follower lacked the revision. It now does so too if the follower lacks a transaction's Resolve.
 Every answer must still be the model's, and a hold that stays still fails it.
 A tester who did not write the change agreed that the test was wrong, and found it as strict about answers. The script `txn_reads` still fails if a follower does not ask for the Resolve.
 

@@ -1,6 +1,6 @@
 # The verdict on each promise
 
-The brief and the documents of ef3e152a make 295 promises. Independent tests tried them on real processes on one machine. The verdicts are model-labelled.
+The requirements and the documents of ef3e152a make 295 promises. Independent tests tried them on real processes on one machine. The verdicts are model-labelled.
 Each takes in those runs, the fixes since, and [the known issues](../../README.md#known-issues). No one commit was tested against all the promises.
 
 | verdict | promises | meaning |
