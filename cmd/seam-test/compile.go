@@ -105,13 +105,17 @@ func (r *runner) compileSuite(ctx context.Context, s *suite, into string) (progr
 			return nil, err
 		}
 	}
+	// A program that has the race detector sleeps for a second as it ends.
+	var g errgroup.Group
+	g.SetLimit(8 * coresOfASlot)
 	for _, p := range programs {
 		p.seam = seam
-		if p.tests, err = p.list(ctx, untagged[p.folder]); err != nil {
-			return nil, err
-		}
+		g.Go(func() (err error) {
+			p.tests, err = p.list(ctx, untagged[p.folder])
+			return err
+		})
 	}
-	return programs, nil
+	return programs, g.Wait()
 }
 
 // listPackages returns those of a module, by their folders.

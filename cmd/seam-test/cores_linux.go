@@ -19,16 +19,23 @@ func usableCores() (cores []int, err error) {
 	return cores, err
 }
 
-// runOn runs a command on some cores. A process inherits those of the thread that starts it.
+const canFill = true
+
+// runOn runs a command in a berth. A process inherits the cores and the priority of the thread that starts it.
 // That thread is never unlocked, so it serves no other goroutine afterwards.
-func runOn(cores []int, cmd *exec.Cmd) error {
+func runOn(b berth, cmd *exec.Cmd) error {
 	runtime.LockOSThread()
 	var set unix.CPUSet
-	for _, core := range cores {
+	for _, core := range b.cores {
 		set.Set(core)
 	}
 	if err := unix.SchedSetaffinity(0, &set); err != nil {
 		return err
+	}
+	if b.fills() {
+		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
+			return err
+		}
 	}
 	return cmd.Run()
 }

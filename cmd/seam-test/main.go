@@ -112,17 +112,20 @@ func (r *runner) compileAndRun(ctx context.Context, total *tally) error {
 	fmt.Fprintf(r.out, "== %d jobs on %d cores, at %.0fs\n", len(jobs), len(r.cores), time.Since(began).Seconds())
 	recorded.forgetRemoved(programs)
 	var failures []string
-	for o := range dispatch(jobs, r.cores, func(j *job, cores []int) outcome { return j.run(ctx, cores, r.limit) }) {
+	var cpu, held float64
+	for o := range dispatch(jobs, r.cores, func(j *job, b berth) outcome { return j.run(ctx, b, r.limit) }) {
 		if ctx.Err() != nil {
 			continue
 		}
 		fmt.Fprintf(r.out, "%5.0fs %s\n%s", time.Since(began).Seconds(), o.summary(), o.details)
 		total.add(o.tally)
 		recorded.learn(o)
+		cpu, held = cpu+o.cpu.Seconds(), held+o.slots()*o.took.Seconds()
 		if o.failed > 0 {
 			failures = append(failures, o.summary())
 		}
 	}
+	fmt.Fprintf(r.out, "== the jobs held slots for %.0fs, and used %.0fs of CPU\n", held, cpu)
 	fmt.Fprintf(r.out, "== done in %.0fs, with %d tests skipped; %s has the output and the times\n", time.Since(began).Seconds(), total.skipped, results)
 	for _, failure := range failures {
 		fmt.Fprintln(r.out, failure)

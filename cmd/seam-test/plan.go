@@ -24,8 +24,8 @@ type job struct {
 // jobSeconds is how full a job is packed: enough to keep its cores busy, and little beside the whole run.
 const jobSeconds = 90
 
-// plan puts each test in exactly one job, and orders the jobs. The largest come first, so that none waits for
-// neighbors to end at once. Of one size the longest come first, so that none is left to run alone at the end.
+// plan puts each test in exactly one job, and orders the jobs. Those of two slots come first, so that none waits for
+// neighbors to end at once. Patient ones come last, since they may need no slot. Otherwise the longest come first, so that none is left to run alone at the end.
 func (r *runner) plan(programs []*program, recorded times) (jobs []*job) {
 	for _, p := range programs {
 		if p.suite.command != "" {
@@ -49,9 +49,19 @@ func (r *runner) plan(programs []*program, recorded times) (jobs []*job) {
 		}
 	}
 	slices.SortFunc(jobs, func(a, b *job) int {
-		return cmp.Or(cmp.Compare(b.rule.size, a.rule.size), cmp.Compare(b.seconds, a.seconds), cmp.Compare(a.String(), b.String()))
+		return cmp.Or(cmp.Compare(a.rule.turn(), b.rule.turn()), cmp.Compare(b.seconds, a.seconds), cmp.Compare(a.String(), b.String()))
 	})
 	return jobs
+}
+
+func (r *rule) turn() int {
+	switch {
+	case r.size == twoSlots:
+		return 0
+	case r.patient:
+		return 2
+	}
+	return 1
 }
 
 // divide makes a job of each case that has a recorded time, and one of whatever other cases the test now has.

@@ -23,7 +23,7 @@ func (t *tally) add(u tally) {
 type outcome struct {
 	job *job
 	tally
-	cores     int
+	berth     berth
 	took, cpu time.Duration
 	// verdicts are by test, and by "TEST/CASE".
 	verdicts map[string]verdict
@@ -42,26 +42,34 @@ func (o outcome) summary() string {
 	if o.failed > 0 {
 		word = "FAIL"
 	}
-	return fmt.Sprintf("%s %4.0fs, %3.1f of %d cores  %v", word, o.took.Seconds(), o.cpu.Seconds()/o.took.Seconds(), o.cores, o.job)
+	return fmt.Sprintf("%s %4.0fs, %4.0fs of CPU (%3.1f cores) on %3.1f slots  %v", word, o.took.Seconds(), o.cpu.Seconds(), o.cpu.Seconds()/o.took.Seconds(), o.slots(), o.job)
 }
 
-// run runs the job once, on these cores.
-func (j *job) run(ctx context.Context, cores []int, limit time.Duration) outcome {
+func (o outcome) slots() float64 { return float64(o.berth.size) / float64(slot) }
+
+// run runs the job once.
+func (j *job) run(ctx context.Context, b berth, limit time.Duration) outcome {
+	if b.fills() { // other programs may leave it little time
+		limit *= 3
+	}
 	// A test program ends itself at the limit, and says where it was.
 	ctx, cancel := context.WithTimeout(ctx, limit+time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "sh", "-c", j.suite.command)
 	if j.suite.command == "" {
-		args := []string{"-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + limit.String(), "-test.parallel=" + strconv.Itoa(min(j.rule.atOnce, len(cores)))}
+		args := []string{"-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + limit.String(), "-test.parallel=" + strconv.Itoa(min(j.rule.atOnce, len(b.cores)))}
 		cmd = exec.CommandContext(ctx, j.path, slices.Concat(args, j.selection(), j.suite.args)...)
 	}
 	cmd.Dir = j.folder
 	tools, _ := filepath.Abs("bin/tools") // the working folder is known by now
 	cmd.Env = append(cmd.Environ(), "PATH="+os.Getenv("PATH")+":"+tools, "SEAM_TEST_PROGRAM="+j.seam)
+	if b.fills() {
+		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(coresOfASlot))
+	}
 
 	began := time.Now()
-	printed, err := runLogged(cmd, cores, filepath.Join(results, strings.NewReplacer("/", "-", " ", "-").Replace(j.String())+".log"))
-	o := outcome{job: j, cores: len(cores), took: time.Since(began)}
+	printed, err := runLogged(cmd, b, filepath.Join(results, strings.NewReplacer("/", "-", " ", "-").Replace(j.String())+".log"))
+	o := outcome{job: j, berth: b, took: time.Since(began)}
 	if cmd.ProcessState != nil {
 		o.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	}
@@ -70,14 +78,14 @@ func (j *job) run(ctx context.Context, cores []int, limit time.Duration) outcome
 }
 
 // runLogged returns what a command printed. That goes to a file, since a stray child would keep a pipe open.
-func runLogged(cmd *exec.Cmd, cores []int, path string) (string, error) {
+func runLogged(cmd *exec.Cmd, b berth, path string) (string, error) {
 	log, err := os.Create(path)
 	if err != nil {
 		return "", err
 	}
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
-	err = runOn(cores, cmd)
+	err = runOn(b, cmd)
 	printed, readErr := os.ReadFile(path)
 	return string(printed), errors.Join(err, readErr)
 }

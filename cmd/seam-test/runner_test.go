@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -120,9 +121,10 @@ func TestNoCoreIsGivenOutTwice(t *testing.T) {
 		}
 		var jobs []*job
 		for i := range 300 {
-			jobs = append(jobs, &job{rule: &rule{size: []size{twoSlots, slot, halfSlot, halfSlot}[i%4]}})
+			jobs = append(jobs, &job{rule: &rule{size: []size{twoSlots, slot, halfSlot, halfSlot, slot}[i%5], patient: i%5 == 4}})
 		}
 		var mu sync.Mutex
+		var fillers atomic.Int32
 		halves := make([]size, n)
 		use := func(cores []int, by size) {
 			mu.Lock()
@@ -134,14 +136,21 @@ func TestNoCoreIsGivenOutTwice(t *testing.T) {
 			}
 		}
 		left := slices.Clone(jobs)
-		for o := range dispatch(jobs, cores, func(j *job, given []int) outcome {
-			use(given, min(j.rule.size, slot))
-			defer use(given, -min(j.rule.size, slot))
+		for o := range dispatch(jobs, cores, func(j *job, b berth) outcome {
+			if !b.fills() {
+				use(b.cores, min(j.rule.size, slot))
+				defer use(b.cores, -min(j.rule.size, slot))
+			} else {
+				defer fillers.Add(-1)
+				if now := fillers.Add(1); !j.rule.patient || int(now) > n/coresOfAFiller {
+					t.Errorf("%d jobs have no slot on %d cores, and the last is patient: %v", now, n, j.rule.patient)
+				}
+			}
 			time.Sleep(100 * time.Microsecond) // so that jobs overlap
-			return outcome{job: j, cores: len(given)}
+			return outcome{job: j, berth: b}
 		}) {
-			if slots := int(o.job.rule.size+1) / 2; o.cores < min(n, slots*coresOfASlot) {
-				t.Errorf("a job of size %d got %d cores of %d", o.job.rule.size, o.cores, n)
+			if slots := int(o.job.rule.size+1) / 2; len(o.berth.cores) < min(n, slots*coresOfASlot) {
+				t.Errorf("a job of size %d got %d cores of %d", o.job.rule.size, len(o.berth.cores), n)
 			}
 			left = slices.DeleteFunc(left, func(j *job) bool { return j == o.job })
 		}

@@ -25,7 +25,7 @@ var suites = []suite{
 	{name: "plain", module: ".", notFolders: simulator},
 	// It leaves the longest runs of models to the plain suite.
 	{name: "race", module: ".", flags: []string{"-race"}, args: []string{"-test.short"}},
-	{name: "lint", before: "make lint lint-modules"},
+	{name: "lint", before: "make -j2 lint lint-modules"},
 	// It has the costly assertions, which the race detector also turns on.
 	{name: "sim", module: ".", folders: simulator, flags: []string{"-tags=invariants"}},
 	{name: "system", module: ".", tag: "system"},
@@ -50,25 +50,28 @@ type rule struct {
 	size  size
 	// atOnce is the most tests that a job plays side by side. It never plays more than it has cores.
 	atOnce int
+	// patient tests never look at the clock or wait for a disk, so they may run in the time that others leave.
+	patient bool
 }
 
 // The first rule that matches a test holds. journal/decisions/length-of-ci.md has the measurements.
 var rules = []rule{
 	// A storm must serve enough to be judged, so it shares its cores with nothing. These are the ones that need
 	// the most, and those whose overload is at its largest only from eight cores on.
-	{re(`^race \S+/chaos Test(Storm|Progress|Scenarios|Watching)`), twoSlots, 1},
-	{re(`/chaos Test(StormOfThreeNodes|LongStorms|LongScenarios/bank|StatusTellsOfLinks)`), twoSlots, 1},
-	{re(`/chaos `), slot, 1},
+	{match: re(`^race \S+/chaos Test(Storm|Progress|Scenarios|Watching)`), size: twoSlots, atOnce: 1},
+	{match: re(`/chaos Test(StormOfThreeNodes|LongStorms|LongScenarios/bank|StatusTellsOfLinks)`), size: twoSlots, atOnce: 1},
+	{match: re(`/chaos `), size: slot, atOnce: 1},
 	// These measure what their cores can carry, and then count on it.
-	{re(`^system \S+/clienttest `), twoSlots, 1},
+	{match: re(`^system \S+/clienttest `), size: twoSlots, atOnce: 1},
 	// These flood a cluster, which must still answer in time, or they compile a program.
-	{re(`^system \S+ Test(Limited|Reader|Silent|Stranger|\w+CannotFill|YCSB)|^system \S+/baselines `), slot, 1},
-	// These keep their cores busy, and would starve a neighbor.
-	{re(`^\S+ \S+/(testing/(sim|model)\S*|baselines|placement|eval|raftgroup|salvage|mvcc|store) `), slot, 4},
+	{match: re(`^system \S+ Test(Limited|Reader|Silent|Stranger|\w+CannotFill|YCSB)|^system \S+/baselines `), size: slot, atOnce: 1},
+	// These keep their cores busy, and would starve a neighbor that had no priority.
+	{match: re(`^\S+ \S+/(testing/(sim|model)\S*|placement|eval|raftgroup|kv/salvage) `), size: slot, atOnce: 4, patient: true},
+	{match: re(`^\S+ \S+/(baselines|mvcc|store) `), size: slot, atOnce: 4},
 	// The rest mostly wait.
-	{re(`^(plain|race|system) `), halfSlot, 4},
+	{match: re(`^(plain|race|system) `), size: halfSlot, atOnce: 4},
 	// This is for the other modules, and for commands.
-	{re(``), slot, 4},
+	{match: re(``), size: slot, atOnce: 4},
 }
 
 // divisible matches the tests whose cases are independent, so that each can be a job.

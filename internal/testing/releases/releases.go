@@ -15,8 +15,9 @@ const Previous = "0.3"
 // Commits has each release's commit.
 var Commits = map[string]string{"0.1": "9dd52c34", "0.2": "ef3e152a", "0.3": "0ef29376"}
 
+// With -trimpath, Go's cache has a release's packages whichever folder they were unpacked in.
 const script = `mkdir "$2.source" && git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2.source" &&
-	go -C "$2.source" build -pgo=off -buildvcs=false -o "$2" ./cmd/seam`
+	go -C "$2.source" build -trimpath -pgo=off -buildvcs=false -o "$2" ./cmd/seam`
 
 // Build puts a release's program in a folder. It needs Go and git, and must be called within a clone that has its history.
 func Build(ctx context.Context, release, dir string) (program string, err error) {
