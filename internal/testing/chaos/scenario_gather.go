@@ -29,7 +29,7 @@ func gatherersScript() Script {
 					}
 				},
 			} {
-				nodes, err := r.byFallingID()
+				nodes, err := byFallingID(r)
 				if err != nil {
 					return err
 				}
@@ -44,7 +44,7 @@ func gatherersScript() Script {
 }
 
 // byFallingID returns the nodes once all are live.
-func (r *run) byFallingID() (nodes []*local.Node, err error) {
+func byFallingID(r *run) (nodes []*local.Node, err error) {
 	type member struct {
 		ID   uint64
 		Addr string

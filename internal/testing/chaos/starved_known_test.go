@@ -21,7 +21,7 @@ func TestRangesStayAvailableBesideSlowScansAmongLargeWrites(t *testing.T) {
 	script := intruderScript()
 	script.demands = checker.Demands{}
 	script.play = func(r *run) error {
-		in, err := r.newIntruder()
+		in, err := newIntruder(r)
 		if err != nil {
 			return err
 		}
