@@ -127,10 +127,10 @@ certificate, which "seam certs list" shows, so that you can revoke it.`,
 		Example: "  seam certs issue statements --role reader --prefix journal/\n  seam certs issue payments --prefix acct/ --append-only journal/\n  seam certs issue alice --role admin",
 		Args:    usageArgs,
 	}
-	role := cmd.Flags().String("role", "client", "`reader`, client or admin")
+	role := cmd.Flags().String("role", "client", "the `ROLE`: reader, client or admin")
 	suggest(cmd, "role", "reader", "client", "admin")
-	cmd.Flags().StringArray("prefix", nil, `allow only keys that begin with this, in which \xNN is a byte; may be repeated`)
-	cmd.Flags().StringArray("append-only", nil, "allow keys that begin with this to be read and created, but never changed or deleted; may be repeated")
+	cmd.Flags().StringArray("prefix", nil, "allow only keys and transactions' request IDs that begin with this `TEXT`, in which \\xNN is a byte; may be repeated")
+	cmd.Flags().StringArray("append-only", nil, "allow keys that begin with this `TEXT` to be read and created, but never changed or deleted; may be repeated")
 	ttl := lifetime(certs.DefaultTTL)
 	cmd.Flags().Var(&ttl, "ttl", ttlUsage)
 	out := cmd.Flags().String("out", "", "the `DIR` to write to (default: NAME, inside --dir)")

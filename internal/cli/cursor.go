@@ -87,7 +87,8 @@ func newCursorCreate() *cobra.Command {
 		Short: "Keep a prefix's history from now on, and print that timestamp",
 		Long: `Keep the history of a prefix from now on, and print that timestamp. "seam watch --cursor" begins
 there, and reads of the prefix at any time since are served. Advance the cursor as you save
-the changes. It ends if it falls --ttl behind. Any certificate that may read the prefix will do.
+the changes. It ends if it falls --ttl behind, or keeps more than cursor.max-bytes. Any
+certificate that may read the prefix will do.
 
 If you have that cursor already, it stays where it is, and takes any new --ttl. One that
 has ended begins anew. With --json, "new" is true until a cursor is first advanced, and its

@@ -58,8 +58,8 @@ erase everything.`,
   seam policy set "" "" --leader-zone us-east-1a
   seam policy set --prefix session/ --expire-after 24h`,
 	}
-	cmd.Flags().Uint32Var(&replicas, "replicas", 0, `3 or 5; 0 follows "seam config set replicas"`)
-	cmd.Flags().StringVar(&zone, "leader-zone", "", `lead from this zone while a replica there is well; "" is any`)
+	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "the `NUMBER` of replicas, 3 or 5; 0 follows the cluster's setting")
+	cmd.Flags().StringVar(&zone, "leader-zone", "", "lead from this `ZONE` while a replica there is well; \"\" is any")
 	cmd.Flags().DurationVar(&after, "expire-after", 0, "delete each key once it has not been written for this long; 0 is never")
 	open := addOpenBounds(cmd)
 	return policyCommand(cmd, func(ctx context.Context, s *session, span keys.Span) (*seampb.Policies, error) {

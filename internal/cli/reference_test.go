@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -22,4 +26,37 @@ func TestReferenceListsTheCommands(t *testing.T) {
 	}
 	list(newRoot())
 	reference.Check(t, "../../docs/reference.md", "commands", rows)
+}
+
+func TestGuidesUseOnlyFlagsThatExist(t *testing.T) {
+	var (
+		call      = regexp.MustCompile("(?m)(?:^|[`(/$] ?|^ +)seam ([a-z][^`|#;&()\n]*)")
+		flag      = regexp.MustCompile(` --([a-z-]+)`)
+		guides, _ = filepath.Glob("../../docs/*.md")
+		root      = newRoot()
+		checked   int
+	)
+	for _, guide := range append(guides, "../../README.md") {
+		text, err := os.ReadFile(guide)
+		if err != nil {
+			t.Fatal(err)
+		} else if filepath.Base(guide) == "upgrading-older.md" { // it names what is gone
+			continue
+		}
+		for _, line := range call.FindAllStringSubmatch(string(text), -1) {
+			cmd, _, _ := root.Find(strings.Fields(line[1]))
+			if cmd == root {
+				t.Errorf("%s: there is no command for %q", guide, line[1])
+				continue
+			}
+			for _, name := range flag.FindAllStringSubmatch(line[1], -1) {
+				if checked++; cmd.Flag(name[1]) == nil && name[1] != "help" {
+					t.Errorf("%s: %q has no flag --%s", guide, cmd.CommandPath(), name[1])
+				}
+			}
+		}
+	}
+	if checked < 100 {
+		t.Errorf("only %d flags were found in the guides", checked)
+	}
 }

@@ -20,8 +20,8 @@ func newInit() *cobra.Command {
 	var force bool
 	cmd := clientCommand(&cobra.Command{
 		Use:   "init",
-		Short: "Found a cluster, once",
-		Long: `Found a cluster of the nodes that have joined each other, and return when it
+		Short: "Create a cluster, once",
+		Long: `Create a cluster of the nodes that have joined each other, and return when it
 accepts writes. It waits for nodes that are still starting, for most of --timeout.
 It fails harmlessly on a node that is in a cluster or can see one.
 
@@ -47,7 +47,7 @@ exists: for one that has lost a majority, see "seam salvage".`,
 		}
 		return s.printApplied(map[string]any{"cluster": r.Cluster, "nodes": r.Nodes, "missing": append([]string{}, r.Missing...)}, "%s", text)
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "found a cluster even if some --join nodes do not answer, another cluster knows their addresses, or their clocks are behind")
+	cmd.Flags().BoolVar(&force, "force", false, "create a cluster even if some --join nodes do not answer, another cluster knows their addresses, or their clocks are behind")
 	return cmd
 }
 

@@ -57,12 +57,12 @@ current, old or empty. It never forms a cluster by itself: run "seam init" once.
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "data", "", "the `DIR` that holds the node's data")
-	f.StringVar(&cfg.LogDir, "log-dir", "", "a `DIR` on another disk for the Raft log; each write still waits for a small sync on the data disk")
-	f.StringVar(&cfg.Listen, "listen", "", "the `HOST:PORT` for peers, Go clients and the etcd API")
+	f.StringVar(&cfg.LogDir, "log-dir", "", "a `DIR` on another disk for the Raft log, which must exist")
+	f.StringVar(&cfg.Listen, "listen", "", "the `HOST:PORT` for peers, Go clients, gRPC and the etcd API")
 	f.StringVar(&cfg.Advertise, "advertise", "", "the `HOST:PORT` that others dial, if it is not --listen")
 	// --http, --cluster, --zone, --certs and --insecure are off by default. Their fields in node.Config say what each
 	// gains, why it is off, and when to turn it on.
-	f.StringVar(&cfg.HTTP, "http", "", "the `HOST:PORT` for metrics, health probes and the console")
+	f.StringVar(&cfg.HTTP, "http", "", "the `HOST:PORT` for the HTTP API, metrics, health probes and the console")
 	f.StringSliceVar(&cfg.Join, "join", nil, "a few nodes of the cluster, as `ADDR,...`; may include this one")
 	f.StringVar(&cfg.Cluster, "cluster", "", "the `ID` of the only cluster that the node may join, as \"seam status\" shows it")
 	f.StringVar(&cfg.Machine, "machine", "", "the `NAME` shared by nodes on one machine (default the host's name)")

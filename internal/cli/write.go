@@ -116,7 +116,7 @@ func newAdd() *cobra.Command {
 	}
 	id := addRequestIDFlag(cmd)
 	floor := cmd.Flags().String("min", "", "if the total would be below `M`, change nothing and exit with 3")
-	ceiling := cmd.Flags().String("max", "", "likewise if it would be above `M`")
+	ceiling := cmd.Flags().String("max", "", "if the total would be above `M`, change nothing and exit with 3")
 	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
 		delta, err := parseNumber(string(args[1]))
 		if err != nil {

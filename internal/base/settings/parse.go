@@ -32,14 +32,14 @@ func (s *Settings) Definitions() []Definition {
 		{"range.check-every", "the mean time between consistency checks of a range's replicas; it is longer if a node would read more than 16 MiB a second", duration{&s.RangeCheckEvery, time.Second}},
 		{"log.max-entries", "log entries kept for a lagging follower; one further behind gets a snapshot", count{&s.LogMaxEntries, 1}},
 		{"log.max-bytes", "disk space for all of a node's Raft logs", size{&s.LogMaxBytes, 8 << 10}},
-		{"log.copy-rate", "up to this many bytes a second, a node's Raft log writes each entry twice and syncs once; above it, once and twice", size{&s.LogCopyRate, 0}},
+		{"log.copy-rate", "up to this many bytes a second, a node's Raft log writes a copy of each entry, which saves a second sync", size{&s.LogCopyRate, 0}},
 		{"history.keep", "how far back reads at a timestamp are served", duration{&s.HistoryKeep, time.Second}},
 		{"cursor.max-bytes", "a cursor ends once it keeps more history than this on one node; 0 is twice what that node's disk has free", size{&s.CursorMaxBytes, 0}},
 		{"request.keep", "how long a write's request ID is remembered", duration{&s.RequestKeep, time.Second}},
 		{"request.max-bytes", "room for one key's request IDs; past it they are kept in other ranges, and cost a transaction each", size{&s.RequestMaxBytes, 1 << 10}},
 		{"request.slow-after", "a transaction or a write that takes this long may be logged, with where it waited", duration{&s.SlowAfter, time.Millisecond}},
 		{"node.dead-after", "silence after which a node's replicas are rebuilt elsewhere", duration{&s.NodeDeadAfter, time.Second}},
-		{"node.drop-after", "how long a range of three waits for a dead node's successor, before it goes on with two voters so that those may reboot", duration{&s.NodeDropAfter, 0}},
+		{"node.drop-after", "how long after node.dead-after a range of three keeps the dead voter; it then goes on with two until the replacement is ready", duration{&s.NodeDropAfter, 0}},
 		{"node.slow-factor", "a node that is this many times slower than its peers gives up its leaders; 0 is never", factor{&s.NodeSlowFactor}},
 		{"node.max-version", "the cluster stays at or below this version; 0 is no limit", count{&s.NodeMaxVersion, 0}},
 		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},
@@ -48,7 +48,7 @@ func (s *Settings) Definitions() []Definition {
 		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},
 		{"snapshot.rate", "bytes of snapshots that a node sends in a second", size{&s.SnapshotRate, 8 << 10}},
 		{"txn.spread-from", "every node coordinates transactions once the first one's batches have this many; 0 is never, and 1 always", count{&s.TxnSpreadFrom, 0}},
-		{"backup.rate", "bytes that a node reads in a second for backups, except to follow", size{&s.BackupRate, 128 << 10}},
+		{"backup.rate", "bytes that a node reads in a second for backups; the changes of a following backup have no limit", size{&s.BackupRate, 128 << 10}},
 	}
 }
 
