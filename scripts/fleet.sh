@@ -17,9 +17,11 @@
 #   wipe                 kill the servers, and delete their data
 # On each driver:
 #   floor SECONDS        load the floor's servers at the plan's rate
+#   history EVERY        write the rows of a cold journal, and begin a range at every EVERY-th
 #   drive NAME SECONDS [FLAGS]   run the ledger, with more flags for it; the report is LOGS/NAME.SHARD.json
 # On one machine:
 #   found                found the cluster, and wait for every server
+#   pay SECONDS          send transfers with a fee; the report is LOGS/transfers.json
 #   usage SECONDS        print what the servers use
 #   observe SECONDS RECORD [HOST...]   run observe.sh, without the machines that will be destroyed
 #
@@ -45,7 +47,8 @@ export SEAM=$BIN/seam SEAM_CHAOS=$BIN/seam-chaos SEAM_ENDPOINTS=$founders
 case $plan in
 job) # the reference user's, at 300 servers
 	rate=$((550000 * servers / 300))
-	settings=(node.memory=3GiB log.max-bytes=512MiB node.dead-after=1m)
+	cold=$((500000 * servers / 300)) # Each has one row, which is over range.min-bytes, so that it does not merge.
+	settings=(node.memory=3GiB log.max-bytes=512MiB node.dead-after=1m range.min-bytes=256)
 	ledger=(--accounts $((200000 * servers)) --ranges $((8000 * servers / 300)) --settle 30s --archive --archive-rate 2 --ask-merge-after 0)
 	;;
 scaleout) # a closed loop, unless --rate is given
@@ -111,6 +114,11 @@ wipe)
 	done
 	;;
 floor) addresses 0 | xargs "$BIN/probe" floor $((rate / shards)) "$1s" >"$LOGS/floor.$SHARD" ;;
+history)
+	keys() { seq -f 'history/%07.0f' $((cold * SHARD / shards)) "$1" $((cold * (SHARD + 1) / shards - 1)); }
+	keys 1 | awk '{ printf "{\"key\":\"%s\",\"value\":\"%0300d\"}\n", $1, NR }' | "$SEAM" import -
+	keys "$1" | xargs -s 1000000 "$SEAM" range split
+	;;
 drive)
 	"$SEAM" bench ledger --seed "$SEED" --shards "$shards" --shard "$SHARD" --rate "$rate" --duration "$2s" "${ledger[@]}" \
 		--json --period 10s --each-second "${@:3}" >"$LOGS/$1.$SHARD.json" 2>"$LOGS/$1.$SHARD.seconds"
@@ -119,6 +127,10 @@ found)
 	"$SEAM" init --timeout 2m
 	until (($("$SEAM" node list | grep -cw live) == servers)); do sleep 1; done
 	echo "$servers servers are live after $SECONDS s"
+	;;
+pay)
+	"$SEAM" bench transfers --accounts $((3000 * servers)) --ranges "$servers" --fee --rate $((5000 * servers / 300)) \
+		--settle 30s --duration "$1s" --json >"$LOGS/transfers.json"
 	;;
 usage) addresses 1 | xargs "$scripts/usage.sh" "$1" ;;
 observe) addresses 0 | awk -F: -v lost=" ${*:3} " '!index(lost, " " $1 " ")' | xargs "$scripts/observe.sh" "$LOGS/observed" "$1" "$2" ;;
