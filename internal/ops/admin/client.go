@@ -210,14 +210,26 @@ func (c *Client) Inspect(ctx context.Context, addr string, req *seampb.InspectRe
 
 // Read makes one attempt at a read on the node at addr, and nowhere else.
 func (c *Client) Read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
-	responses, err := c.exchange(ctx, addr, []*seampb.Request{{Read: read, Admin: true}})
+	responses, err := c.ReadAll(ctx, addr, []*seampb.Read{read})
 	if err != nil {
 		return nil, err
 	}
-	if e := responses[0].Error; e != nil {
-		return nil, &Error{addr, codes.Unavailable, e.Message}
-	}
 	return responses[0], nil
+}
+
+// ReadAll is [Client.Read] for several reads in one exchange. It fails if any does.
+func (c *Client) ReadAll(ctx context.Context, addr string, reads []*seampb.Read) ([]*seampb.Response, error) {
+	requests := make([]*seampb.Request, len(reads))
+	for i, read := range reads {
+		requests[i] = &seampb.Request{Read: read, Admin: true}
+	}
+	responses, err := c.exchange(ctx, addr, requests)
+	for _, r := range responses {
+		if r.Error != nil {
+			return nil, &Error{addr, codes.Unavailable, r.Error.Message}
+		}
+	}
+	return responses, err
 }
 
 // exchange sends requests to one node, and returns the responses in their order.

@@ -31,7 +31,7 @@ const roundPause = 200 * time.Millisecond
 type Cluster interface {
 	Survey(ctx context.Context) (*admin.Survey, error)
 	Inspect(ctx context.Context, addr string, req *seampb.InspectRequest) (*seampb.InspectResponse, error)
-	Read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error)
+	ReadAll(ctx context.Context, addr string, reads []*seampb.Read) ([]*seampb.Response, error)
 	CheckRange(ctx context.Context, addr string, key []byte, store uint64) error
 }
 

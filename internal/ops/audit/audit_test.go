@@ -27,7 +27,8 @@ type model struct {
 	read    func(addr string, read *seampb.Read, r *seampb.Response) error
 	orphans func(addr string) []string
 	// checked has the keys whose ranges were told to compare their replicas.
-	checked []string
+	checked   []string
+	exchanges int
 }
 
 func (m *model) CheckRange(_ context.Context, addr string, key []byte, store uint64) error {
@@ -83,9 +84,21 @@ func (m *model) Inspect(_ context.Context, addr string, _ *seampb.InspectRequest
 	return &seampb.InspectResponse{Problems: m.orphans(addr)}, nil
 }
 
-func (m *model) Read(_ context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
+func (m *model) ReadAll(_ context.Context, addr string, reads []*seampb.Read) (responses []*seampb.Response, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.exchanges++
+	for _, read := range reads {
+		resp, err := m.answer(addr, read)
+		if err != nil {
+			return nil, err
+		}
+		responses = append(responses, resp)
+	}
+	return responses, nil
+}
+
+func (m *model) answer(addr string, read *seampb.Read) (*seampb.Response, error) {
 	i, exact := slices.BinarySearchFunc(m.ranges, read.Key, func(d *seampb.Descriptor, key []byte) int { return bytes.Compare(d.Start, key) })
 	if !exact {
 		i--
@@ -124,6 +137,37 @@ func TestSoundCluster(t *testing.T) {
 	}
 	if r := run(t, new(model).tile(1, starts...)); !r.OK || !r.Complete || r.Ranges != 8000 || r.Replicas != 24000 || r.Keys != 26 {
 		t.Errorf("%+v", r)
+	}
+}
+
+func TestSmallRangesAreComparedTogether(t *testing.T) {
+	letters := strings.Split("bcdefghijklmnopqrstuvwxyz", "")
+	m := new(model).tile(1, letters...)
+	if r := run(t, m); !r.OK || r.Replicas != 78 || m.exchanges != 4 {
+		t.Errorf("small ranges: %d exchanges, %+v", m.exchanges, r)
+	}
+
+	m = new(model).tile(1, letters...)
+	m.report = func(_ string, r *seampb.InspectResponse) {
+		for _, info := range r.Replicas {
+			info.StoredBytes = batchBytes
+		}
+	}
+	if r := run(t, m); !r.OK || r.Replicas != 78 || m.exchanges != 4*26 {
+		t.Errorf("large ranges: %d exchanges, %+v", m.exchanges, r)
+	}
+
+	m = new(model).tile(1, letters...)
+	m.read = func(addr string, read *seampb.Read, r *seampb.Response) error {
+		if addr == "c" && string(read.Key) == "k" {
+			return errors.New("damaged")
+		} else if addr == "c" && string(read.Key) == "t" {
+			r.Digest++
+		}
+		return nil
+	}
+	if r := run(t, m); len(r.Problems) != 2 || r.Replicas != 75 || !slices.Equal(m.checked, []string{"a t 3"}) {
+		t.Errorf("one unreadable range and one wrong: told %q, %+v", m.checked, r)
 	}
 }
 

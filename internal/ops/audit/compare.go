@@ -11,17 +11,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 const (
-	// perLeader is how many spans with one leader are compared at a time. It
+	// perLeader is how many batches with one leader are compared at a time. It
 	// bounds the load that an audit adds to each node, whatever the cluster's size.
 	perLeader = 8
-	// readWithin is enough for a digest of the largest range.
-	readWithin = 30 * time.Second
+	// A batch is one span, or several of small ranges that have the same members.
+	batchSpans, batchBytes = 64, 1 << 20
+	// readWithin is enough for a digest of the largest range, and batchWithin for those of several small ones.
+	readWithin, batchWithin = 30 * time.Second, time.Second
 	// Once a leader's spans have done nothing but fail for this long, the rest wait
 	// for the next survey, which will show whether a node has stopped answering.
 	giveUpAfter = 2 * time.Second
@@ -93,74 +97,123 @@ func divide(ranges []*admin.Range, span keys.Span) (tasks []task) {
 }
 
 // verifyAll works through the tasks of one leader, and records why any failed.
+// A batch that fails is taken apart, so that no span fails for another's sake.
 func (a *audit) verifyAll(ctx context.Context, s *admin.Survey, tasks []*task) {
 	var failing atomic.Int64 // time spent on failures since the last success
-	var wg sync.WaitGroup
-	slots := make(chan struct{}, perLeader)
-	for _, t := range tasks {
-		if time.Duration(failing.Load()) > giveUpAfter*perLeader {
-			t.why = errNotTried
-			continue
+	var mu sync.Mutex
+	for queue := batches(tasks); len(queue) > 0; {
+		var alone [][]*task
+		var running errgroup.Group
+		running.SetLimit(perLeader)
+		for _, batch := range queue {
+			running.Go(func() error {
+				start, err := time.Now(), errNotTried
+				if time.Duration(failing.Load()) <= giveUpAfter*perLeader {
+					err = a.verify(ctx, s, batch)
+				}
+				switch {
+				case err == nil:
+					failing.Store(0)
+				case len(batch) == 1:
+					batch[0].why = err
+					failing.Add(int64(time.Since(start)))
+				default:
+					mu.Lock()
+					defer mu.Unlock()
+					alone = slices.AppendSeq(alone, slices.Chunk(batch, 1))
+				}
+				return nil
+			})
 		}
-		slots <- struct{}{}
-		wg.Go(func() {
-			start := time.Now()
-			if t.why = a.verify(ctx, s, t); t.why == nil {
-				failing.Store(0)
-			} else {
-				failing.Add(int64(time.Since(start)))
-			}
-			<-slots
-		})
+		_ = running.Wait()
+		queue = alone
 	}
-	wg.Wait()
 }
 
-// verify compares a span on every voter in reach. The leader's first read is
+// batches groups the tasks of one leader.
+func batches(tasks []*task) (all [][]*task) {
+	type filling struct {
+		index int
+		bytes int64
+	}
+	open := map[string]filling{}
+	for _, t := range tasks {
+		voters, size := fmt.Sprint(followers(t.of)), t.of.Info.GetStoredBytes()
+		b, ok := open[voters]
+		if !ok || len(all[b.index]) == batchSpans || b.bytes+size > batchBytes {
+			b, all = filling{index: len(all)}, append(all, nil)
+		}
+		all[b.index], open[voters] = append(all[b.index], t), filling{b.index, b.bytes + size}
+	}
+	return all
+}
+
+// followers lists the stores of a range's voters, besides its leader.
+func followers(r *admin.Range) (stores []uint64) {
+	for _, m := range r.Members {
+		if !m.Learner && m.Store != r.Leader {
+			stores = append(stores, m.Store)
+		}
+	}
+	slices.Sort(stores)
+	return stores
+}
+
+// verify compares a batch's spans on every voter in reach. The leader's first read is
 // linearizable, which proves that the range does hold the span, and gives the
 // timestamp at which all must match. It asks for no data, since a current read of that
 // would wait until no transaction held any of it, and would set them back to get there.
-func (a *audit) verify(ctx context.Context, s *admin.Survey, t *task) error {
-	leader := s.Addr(t.of.Leader)
-	now, err := a.read(ctx, leader, &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_CURRENT, Shape: seampb.Read_BOUNDS, Describe: true})
+func (a *audit) verify(ctx context.Context, s *admin.Survey, batch []*task) error {
+	leader := s.Addr(batch[0].of.Leader)
+	bounds, digests := make([]*seampb.Read, len(batch)), make([]*seampb.Read, len(batch))
+	for i, t := range batch {
+		bounds[i] = &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_CURRENT, Shape: seampb.Read_BOUNDS, Describe: true}
+	}
+	now, err := a.read(ctx, leader, bounds)
 	if err != nil {
 		return err
 	}
-	digest := func(addr string) (*seampb.Response, error) {
-		return a.read(ctx, addr, &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_AT, Shape: seampb.Read_DIGEST, Timestamp: now.Timestamp, Confirmed: true})
+	for i, t := range batch {
+		digests[i] = &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_AT, Shape: seampb.Read_DIGEST, Timestamp: now[i].Timestamp, Confirmed: true}
 	}
-	want, err := outwait(func() (*seampb.Response, error) { return digest(leader) })
+	var wanted []*seampb.Response
+	if len(batch) == 1 {
+		wanted, err = outwait(func() ([]*seampb.Response, error) { return a.read(ctx, leader, digests) })
+	} else {
+		wanted, err = a.read(ctx, leader, digests)
+	}
 	if err != nil {
 		return err
 	}
 	compared, skipped := 1, 0
-	for _, m := range t.of.Members {
-		if m.Learner || m.Store == t.of.Leader {
-			continue
-		}
-		n := s.Node(m.Store)
+	for _, store := range followers(batch[0].of) {
+		n := s.Node(store)
 		if n == nil || n.Report == nil {
 			skipped++
 			continue
 		}
-		got, err := digest(n.Addr)
+		found, err := a.read(ctx, n.Addr, digests)
 		if err != nil {
 			return err
 		}
-		if got.Count != want.Count || got.Digest != want.Digest {
-			a.problem(fmt.Sprintf("replicas disagree on %v at %d: %s has %d keys with digest %016x, and %s has %d with %016x; %s",
-				t.Span, now.Timestamp, leader, want.Count, want.Digest, n.Addr, got.Count, got.Digest, a.alert(ctx, leader, t.Start, m.Store)))
+		for i, t := range batch {
+			if got, want := found[i], wanted[i]; got.Count != want.Count || got.Digest != want.Digest {
+				a.problem(fmt.Sprintf("replicas disagree on %v at %d: %s has %d keys with digest %016x, and %s has %d with %016x; %s",
+					t.Span, now[i].Timestamp, leader, want.Count, want.Digest, n.Addr, got.Count, got.Digest, a.alert(ctx, leader, t.Start, store)))
+			}
 		}
 		compared++
 	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.report.Keys += want.Count
-	a.report.Replicas += compared
-	a.report.Skipped += skipped
-	a.done++
-	a.left--
+	for _, want := range wanted {
+		a.report.Keys += want.Count
+	}
+	a.report.Replicas += compared * len(batch)
+	a.report.Skipped += skipped * len(batch)
+	a.done += len(batch)
+	a.left -= len(batch)
 	if a.opts.Progress != nil {
 		a.opts.Progress(a.done, a.left)
 	}
@@ -185,7 +238,7 @@ func (a *audit) alert(ctx context.Context, leader string, key []byte, store uint
 
 // outwait repeats a read that failed after it was kept waiting. The holds that it met will
 // end, whereas at a later timestamp there might always be others.
-func outwait(read func() (*seampb.Response, error)) (*seampb.Response, error) {
+func outwait[T any](read func() (T, error)) (T, error) {
 	for first := time.Now(); ; {
 		began := time.Now()
 		if resp, err := read(); err == nil || time.Since(began) < keptWaiting || time.Since(first) > longestHold {
@@ -194,12 +247,17 @@ func outwait(read func() (*seampb.Response, error)) (*seampb.Response, error) {
 	}
 }
 
-func (a *audit) read(ctx context.Context, addr string, read *seampb.Read) (*seampb.Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, readWithin)
+// read fails if any of the reads does.
+func (a *audit) read(ctx context.Context, addr string, reads []*seampb.Read) ([]*seampb.Response, error) {
+	within := readWithin
+	if len(reads) > 1 {
+		within = batchWithin
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	resp, err := a.cluster.Read(ctx, addr, read)
-	if err == nil && len(resp.Resume) > 0 {
+	responses, err := a.cluster.ReadAll(ctx, addr, reads)
+	if err == nil && slices.ContainsFunc(responses, func(r *seampb.Response) bool { return len(r.Resume) > 0 }) {
 		err = errChanged
 	}
-	return resp, err
+	return responses, err
 }
