@@ -204,12 +204,14 @@ func (r *round) fix(c *Client, q question) {
 	defer shut() // it may fail before its seals
 	ctx, cancel := context.WithTimeout(c.lifetime, fixWait)
 	defer cancel()
-	// Each range is given apart, so that all are looked at at once. A walk would wait for the slowest of every 128.
-	var pieces []keys.Span
-	for ct := (cutter{c: c, rest: keys.Span{Start: []byte(q.start), End: []byte(q.end)}}); !ct.done; {
-		pieces = append(pieces, ct.next(ctx))
+	cut := func(spans []keys.Span) (pieces []keys.Span) {
+		for ct := (cutter{c: c, rest: spans[0], later: spans[1:]}); !ct.done; {
+			pieces = append(pieces, ct.next(ctx))
+		}
+		return pieces
 	}
-	timestamp, err := scan.FixShared(direct{scanner{c: c, ctx: ctx, target: target{leader: true}}}, shut, pieces...)
+	span := keys.Span{Start: []byte(q.start), End: []byte(q.end)}
+	timestamp, err := scan.FixShared(direct{scanner{c: c, ctx: ctx, target: target{leader: true}}}, span, shut, cut)
 	r.timestamp, r.fixed = timestamp, err == nil
 }
 

@@ -31,6 +31,9 @@ type Tally struct {
 	heard     []uint64
 	stretches map[name]*stretch
 	settled   []*stretch
+	// gap is the first key that none of the first so many settled stretches has.
+	gap     []byte
+	checked int
 	// Ranges counts those of the stretches that were described, and Longest is the most that one answer had.
 	Ranges, Longest int
 	Thresholds      Thresholds
@@ -55,7 +58,9 @@ type stretch struct {
 }
 
 // NewTally returns one that has no answers.
-func NewTally(span keys.Span) *Tally { return &Tally{span: span, stretches: map[name]*stretch{}} }
+func NewTally(span keys.Span) *Tally {
+	return &Tally{span: span, gap: span.Start, stretches: map[name]*stretch{}}
+}
 
 // Take counts a store's answer, unless that has one counted already.
 func (t *Tally) Take(answer *seampb.Idle) {
@@ -85,21 +90,23 @@ func (t *Tally) Take(answer *seampb.Idle) {
 
 // Complete reports whether further answers could add nothing.
 func (t *Tally) Complete() bool {
-	t.sort()
-	next := t.span.Start
-	for _, s := range t.settled {
-		if bytes.Compare(s.Start, next) > 0 {
-			return false
-		} else if keys.CompareEnds(s.End, t.span.End) >= 0 {
-			return true
-		} else if bytes.Compare(s.End, next) > 0 {
-			next = s.End
+	if slices.ContainsFunc(t.settled[t.checked:], func(s *stretch) bool { return s.Contains(t.gap) }) {
+		t.sort()
+		for _, s := range t.settled {
+			if !s.Contains(t.gap) {
+				continue
+			} else if keys.CompareEnds(s.End, t.span.End) >= 0 {
+				return true
+			}
+			t.gap = s.End
 		}
 	}
+	t.checked = len(t.settled)
 	return false
 }
 
 func (t *Tally) sort() {
+	t.checked = 0
 	slices.SortFunc(t.settled, func(a, b *stretch) int {
 		return cmp.Or(bytes.Compare(a.Start, b.Start), keys.CompareEnds(a.End, b.End))
 	})

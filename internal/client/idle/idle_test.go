@@ -37,7 +37,10 @@ func TestRunsAndTheRestTileTheSpan(t *testing.T) {
 			}
 		}
 		tally := NewTally(span)
-		tally.Take(answer)
+		for i, said := range answer.Stretches {
+			tally.Take(&seampb.Idle{Store: uint64(i), Stretches: []*seampb.Stretch{said}})
+			tally.Complete() // which keeps what it has found
+		}
 		runs, complete := tally.Runs(), true
 		var idle []keys.Span
 		for _, r := range runs {

@@ -63,8 +63,9 @@ func Fix(c Cluster, fresh bool, spans ...keys.Span) (int64, error) {
 
 // FixShared is [Fix] for many callers. The instant is the one at which the seals go out, so more may join until then.
 // shut is called just before, and returns the earliest timestamp that will do for them all.
-func FixShared(c Cluster, shut func() (earliest int64), spans ...keys.Span) (int64, error) {
-	return fix(c, spans, aim{shut: shut})
+// cut divides what must be visited into its ranges, so that all are looked at at once. A walk would wait for the slowest of every 128.
+func FixShared(c Cluster, span keys.Span, shut func() (earliest int64), cut func([]keys.Span) []keys.Span) (int64, error) {
+	return fix(c, []keys.Span{span}, aim{shut: shut, cut: cut})
 }
 
 // An aim is what a timestamp must be, besides current.
@@ -74,6 +75,8 @@ type aim struct {
 	provisionalFloor int64
 	// shut may be nil. Otherwise only seals that follow it can give a timestamp.
 	shut func() int64
+	// cut may be nil.
+	cut func([]keys.Span) []keys.Span
 }
 
 // attempts is what a scan keeps from one attempt to the next.
@@ -149,6 +152,9 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	if len(spans) == 1 && (sofar.failed < attemptsByFloors || sofar.vast) {
 		still, spans = findStills(c, spans[0])
 		sofar.vast = sofar.vast || still.vast
+	}
+	if want.cut != nil {
+		spans = want.cut(spans)
 	}
 	began, needed := c.Now(), min(sofar.lasted[0], sofar.lasted[1])
 	sofar.takesTurns = sofar.failed < mostTurns && needed <= longestTurn && isNarrow(c, spans)

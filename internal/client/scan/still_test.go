@@ -2,6 +2,8 @@ package scan
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -81,6 +83,26 @@ func TestWriteToAnIdleRangeSpoilsTheAttempt(t *testing.T) {
 	c := &twoRanges{now: int64(2 * busyFor), written: 1, spoil: true}
 	if at, err := Fix(c, false, keys.Span{}); err != nil || at < c.written {
 		t.Errorf("it has %d and %v, though there was a write at %d before its seals", at, err, c.written)
+	}
+}
+
+func TestSharedInstantVisitsNoIdleRange(t *testing.T) {
+	c := &twoRanges{now: int64(2 * busyFor), written: 1}
+	const earliest = int64(3 * busyFor)
+	at, err := FixShared(c, keys.Span{}, func() int64 { return earliest }, slices.Clone)
+	if err != nil || c.visited > 0 || at < earliest || c.floor < at {
+		t.Errorf("it has %d and %v, after %d visits, with a floor of %d", at, err, c.visited, c.floor)
+	}
+}
+
+func TestSharedInstantMissesNoWriteBeforeTheLastCallerJoined(t *testing.T) {
+	c := &twoRanges{now: int64(2 * busyFor), written: 1}
+	shut := sync.OnceValue(func() int64 {
+		c.written = c.now + 5000
+		return 0
+	})
+	if at, err := FixShared(c, keys.Span{}, shut, slices.Clone); err != nil || at < c.written {
+		t.Errorf("it has %d and %v, though there was a write at %d before it was shut", at, err, c.written)
 	}
 }
 
