@@ -166,6 +166,17 @@ func (runs Runs) Rest(of ...keys.Span) (rest []keys.Span) {
 	return rest
 }
 
+// Within returns the parts of some spans that need not be read, in order.
+func (runs Runs) Within(of ...keys.Span) (parts []keys.Span) {
+	for _, span := range of {
+		i := sort.Search(len(runs), func(i int) bool { return keys.Before(span.Start, runs[i].End) })
+		for ; i < len(runs) && runs[i].Overlaps(span); i++ {
+			parts = append(parts, runs[i].Intersect(span))
+		}
+	}
+	return parts
+}
+
 // without takes some spans, which are in the order of their starts, out of another.
 func without(rest keys.Span, spans []keys.Span) (parts []keys.Span) {
 	if rest.Empty() {

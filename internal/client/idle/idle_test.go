@@ -46,7 +46,11 @@ func TestRunsAndTheRestTileTheSpan(t *testing.T) {
 		for _, r := range runs {
 			idle = append(idle, r.Span)
 		}
+		part := anySpan()
 		for _, k := range []byte(letters) {
+			if holding(runs.Within(part), k)+holding(runs.Rest(part), k) != holding([]keys.Span{part}, k) {
+				t.Fatalf("seed %d: %c is wrong in the parts of %v, by %v", seed, k, part, idle)
+			}
 			within := holding([]keys.Span{span}, k)
 			if n := holding(idle, k); n+holding(runs.Rest(span), k) != within || n == 1 && !isIdle[k] {
 				t.Fatalf("seed %d: %c is wrong in %v of %v, from %v", seed, k, idle, span, answer)

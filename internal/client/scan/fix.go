@@ -79,6 +79,24 @@ type aim struct {
 	cut func([]keys.Span) []keys.Span
 }
 
+func (want aim) divided(spans []keys.Span) []keys.Span {
+	if want.cut == nil {
+		return spans
+	}
+	return want.cut(spans)
+}
+
+// timestampFor returns the least that will do for some pieces.
+func (want aim) timestampFor(pieces []piece, timestamp int64) int64 {
+	for _, p := range pieces {
+		timestamp = max(timestamp, p.closed)
+	}
+	if want.provisionalFloor != 0 {
+		return seampb.ProvisionalFrom(max(timestamp, want.provisionalFloor))
+	}
+	return timestamp
+}
+
 // attempts is what a scan keeps from one attempt to the next.
 type attempts struct {
 	first  int64 // when the first began
@@ -153,9 +171,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 		still, spans = findStills(c, spans[0])
 		sofar.vast = sofar.vast || still.vast
 	}
-	if want.cut != nil {
-		spans = want.cut(spans)
-	}
+	spans = want.divided(spans)
 	began, needed := c.Now(), min(sofar.lasted[0], sofar.lasted[1])
 	sofar.takesTurns = sofar.failed < mostTurns && needed <= longestTurn && isNarrow(c, spans)
 	pieces, rest, err := look(c, spans, want.fresh, *sofar, needed)
@@ -163,7 +179,7 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	if err != nil {
 		return 0, false, err
 	}
-	if len(pieces) == 1 && len(still.runs) == 0 && want.provisionalFloor == 0 && want.shut == nil { // one current read is enough, unless the range has just split
+	if len(pieces) == 1 && len(still.spans) == 0 && want.provisionalFloor == 0 && want.shut == nil { // one current read is enough, unless the range has just split
 		resp, err := askOne(c, bounds(pieces[0].Span))
 		return resp.GetTimestamp(), resp.GetWhole(), err
 	}
@@ -177,24 +193,35 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 			return 0, false, err
 		}
 	}
-	fenced, hold := c.Now(), firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second)
-	if busy, err = fence(c, busy, *sofar, hold<<sofar.failed); err != nil {
+	fenced, hold := c.Now(), firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round+still.took, time.Second)
+	hold <<= sofar.failed
+	if busy, err = fence(c, busy, *sofar, hold); err != nil {
 		return 0, false, err
 	}
 	pieces = append(busy, quiet...) // so that the fences are lifted first
+	earliest := still.through
 	if want.shut != nil {
-		timestamp = want.shut()
+		earliest = max(earliest, want.shut())
 	}
-	timestamp = max(timestamp, still.through)
-	for _, p := range pieces {
-		timestamp = max(timestamp, p.closed)
-	}
-	if want.provisionalFloor != 0 {
-		timestamp = seampb.ProvisionalFrom(max(timestamp, want.provisionalFloor))
+	// The instant comes after every first visit, so the stores are asked again after each addition to the pieces.
+	var stirred []keys.Span
+	for asks := 1; ; asks++ {
+		timestamp = want.timestampFor(pieces, earliest)
+		if stirred = still.close(c, timestamp); len(stirred) == 0 || asks == mostAsks || !areFew(c, stirred) {
+			break
+		}
+		late, _, err := look(c, want.divided(stirred), false, *sofar, needed)
+		if err == nil {
+			late, err = fence(c, late, *sofar, hold)
+		}
+		if err != nil {
+			return 0, false, err
+		}
+		pieces = append(late, pieces...)
 	}
 	ok, err = seal(c, pieces, timestamp)
 	sofar.lasted[sofar.failed%2] = time.Duration(c.Now() - fenced)
-	return timestamp, ok && err == nil && still.seal(c, timestamp), err
+	return timestamp, ok && err == nil && len(stirred) == 0, err
 }
 
 func isNarrow(c Cluster, spans []keys.Span) bool {
