@@ -193,8 +193,11 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 			return 0, false, err
 		}
 	}
-	fenced, hold := c.Now(), firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round+still.took, time.Second)
-	hold <<= sofar.failed
+	mends := sofar.vast || sofar.failed > 0
+	if mends {
+		round += still.took
+	}
+	fenced, hold := c.Now(), (firstHold+holdPerSpan*time.Duration(len(busy))+roundsPerHold*min(round, time.Second))<<sofar.failed
 	if busy, err = fence(c, busy, *sofar, hold); err != nil {
 		return 0, false, err
 	}
@@ -203,10 +206,11 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 	if want.shut != nil {
 		earliest = max(earliest, want.shut())
 	}
-	// The instant comes after every first visit, so the stores are asked again after each addition to the pieces.
+	// To hear from the stores before the seals keeps the writers waiting longer, but lets a range that has stirred join the attempt.
+	// The instant comes after every first visit, so the stores are then asked again.
 	var stirred []keys.Span
-	for asks := 1; ; asks++ {
-		timestamp = want.timestampFor(pieces, earliest)
+	timestamp = want.timestampFor(pieces, earliest)
+	for asks := 1; mends; asks++ {
 		if stirred = still.close(c, timestamp); len(stirred) == 0 || asks == mostAsks || !areFew(c, stirred) {
 			break
 		}
@@ -218,9 +222,13 @@ func try(c Cluster, spans []keys.Span, want aim, sofar *attempts) (timestamp int
 			return 0, false, err
 		}
 		pieces = append(late, pieces...)
+		timestamp = want.timestampFor(pieces, earliest)
 	}
 	ok, err = seal(c, pieces, timestamp)
 	sofar.lasted[sofar.failed%2] = time.Duration(c.Now() - fenced)
+	if ok && !mends {
+		stirred = still.close(c, timestamp)
+	}
 	return timestamp, ok && err == nil && len(stirred) == 0, err
 }
 

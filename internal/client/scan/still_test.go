@@ -22,9 +22,9 @@ type threeRanges struct {
 	// floor is what the stores have promised, and looks counts the attempts.
 	floor int64
 	looks int
-	// The stores say that each idle range stands for so many. They do not agree about the first in the asks that unsettled names.
-	ranges, asks int
-	unsettled    func(ask int) bool
+	// The stores say that the span has so many ranges, and an idle one stands for each. They do not agree about the first in the asks that unsettled names.
+	ranges, each, asks int
+	unsettled          func(ask int) bool
 	// afterAsk and afterFence may write.
 	afterAsk   func(ask int)
 	afterFence func()
@@ -33,7 +33,7 @@ type threeRanges struct {
 var idleSpans = [2]keys.Span{{Start: []byte("m"), End: []byte("t")}, {Start: []byte("t")}}
 
 func newThreeRanges() *threeRanges {
-	return &threeRanges{now: int64(2 * busyFor), written: [2]int64{1, 1}}
+	return &threeRanges{now: int64(2 * busyFor), written: [2]int64{1, 1}, ranges: vastRanges + 1}
 }
 
 func (c *threeRanges) Now() int64                        { return c.now }
@@ -49,7 +49,7 @@ func (c *threeRanges) Routes(keys.Span, int) []*seampb.Route {
 }
 
 func (c *threeRanges) Head(_ keys.Span, limit int) []*seampb.Route {
-	return make([]*seampb.Route, min(c.ranges, limit))
+	return make([]*seampb.Route, min(c.each, limit))
 }
 
 func (c *threeRanges) Idle(span keys.Span, since, through int64) (runs idle.Runs, ranges int) {
@@ -62,7 +62,7 @@ func (c *threeRanges) Idle(span keys.Span, since, through int64) (runs idle.Runs
 	if c.now += 1000; c.afterAsk != nil {
 		c.afterAsk(c.asks)
 	}
-	return runs, 2 * c.ranges
+	return runs, c.ranges
 }
 
 func (c *threeRanges) Ask(reads ...*seampb.Read) (responses []*seampb.Response, _ error) {
@@ -95,8 +95,23 @@ func (c *threeRanges) Walk(w Walk) error {
 }
 
 func TestIdleRangesAreSealedWithoutAVisit(t *testing.T) {
+	for _, ranges := range []int{300, vastRanges + 1} {
+		c := newThreeRanges()
+		c.ranges = ranges
+		if at, err := Fix(c, false, keys.Span{}); err != nil || c.visits != [2]int{} || c.floor < at || at < int64(2*busyFor)+500 {
+			t.Errorf("it has %d and %v: %+v", at, err, c)
+		}
+	}
+}
+
+func TestWriteToAnIdleRangeSpoilsOnlyTheFirstAttemptAtASmallerSpan(t *testing.T) {
 	c := newThreeRanges()
-	if at, err := Fix(c, false, keys.Span{}); err != nil || c.visits != [2]int{} || c.floor < at || at < int64(2*busyFor)+500 {
+	c.ranges, c.afterAsk = 300, func(ask int) {
+		if ask == 1 || ask == 3 {
+			c.write(ask / 2)
+		}
+	}
+	if at, err := Fix(c, false, keys.Span{}); err != nil || at < c.written[0] || at < c.written[1] || c.looks != 2 {
 		t.Errorf("it has %d and %v: %+v", at, err, c)
 	}
 }
@@ -125,7 +140,7 @@ func TestStoresAreAskedAgainAfterALateFence(t *testing.T) {
 
 func TestWriteToManyIdleRangesSpoilsTheAttempt(t *testing.T) {
 	c := newThreeRanges()
-	c.ranges, c.afterAsk = mostStirred, func(ask int) {
+	c.each, c.afterAsk = mostStirred, func(ask int) {
 		if ask == 1 {
 			c.write(0)
 		}
@@ -172,7 +187,7 @@ func TestElectionSpoilsNoAttempt(t *testing.T) {
 
 func TestVastSpanIsNeverVisited(t *testing.T) {
 	c := newThreeRanges()
-	c.ranges, c.unsettled = vastRanges, func(ask int) bool { return ask%2 == 0 }
+	c.each, c.unsettled = vastRanges, func(ask int) bool { return ask%2 == 0 }
 	if _, err := Fix(c, false, keys.Span{}); !errors.Is(err, ErrTooBusy) || c.visits != [2]int{} {
 		t.Errorf("it ends with %v: %+v", err, c)
 	}
