@@ -86,11 +86,10 @@ model:
 	go test -count=1 -timeout 0 -v ./internal/testing/model/sessions -long
 
 # Takes out each guard of the rules in turn, in a copy of the last commit, and
-# requires a test to fail. For a few: make mutants MUTANTS="-only R8". The mutants'
-# packages come to over 10 GB, so they get a build cache that goes with the copy.
+# requires a test to fail. For a few: make mutants MUTANTS="-only R8".
 mutants:
 	@copy=$$(mktemp -d) && trap 'rm -rf "$$copy"' EXIT && git archive HEAD | tar -x -C "$$copy" && \
-		cd "$$copy" && GOCACHE="$$copy/.cache" go run -trimpath ./cmd/seam-mutants $(MUTANTS)
+		cd "$$copy" && go run -trimpath ./cmd/seam-mutants -cache "$$copy/.cache" $(MUTANTS)
 
 lint: $(TOOLS)/buf
 	@test -z "$$(gofmt -l . | tee /dev/stderr)" || { echo "run gofmt -w on these files"; exit 1; }

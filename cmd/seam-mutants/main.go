@@ -16,12 +16,15 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/seamkv/seam/internal/testing/mutants"
 )
 
 var (
-	tree = flag.String("tree", ".", "the root of the source")
-	only = flag.String("only", "", "a regular expression for the mutants' rules and names")
+	root  = flag.String("tree", ".", "the root of the source")
+	cache = flag.String("cache", "", "a folder for a build cache that no mutant adds to (default: Go's own, which grows by about 50 MB for each)")
+	only  = flag.String("only", "", "a regular expression for the mutants' rules and names")
 	// -search finds the tests that catch a mutant. It is off by default, as a named test costs little more than
 	// compiling: 128 took 3 minutes on 12 cores (journal/decisions/mutants.md). Give it for a new mutant. No search was timed.
 	search   = flag.String("search", "", "run all the tests of these packages, separated by commas, and list those that fail")
@@ -41,7 +44,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	table, err := mutants.Load(*tree)
+	table, err := mutants.Load(*root)
 	if err != nil {
 		return err
 	}
@@ -49,16 +52,27 @@ func run() error {
 	if len(table) == 0 {
 		return fmt.Errorf("no mutant matches %q", *only)
 	}
+	tree := mutants.Tree{Root: *root, Cache: *cache}
+	checks, remove, err := mutants.Control(tree, table, max(*parallel, 1))
+	if remove != nil {
+		defer remove()
+	}
+	if err != nil {
+		return err
+	}
 	if *search != "" {
 		each(table, func(m *mutants.Mutant) ([]mutants.Failure, error) {
-			return m.Search(*tree, strings.Split(*search, ","))
+			return m.Search(tree, strings.Split(*search, ","))
 		})
 		return nil
 	}
-	control := make(chan error, 1)
-	go func() { control <- mutants.Control(*tree, table) }()
-	caught, bad := each(table, func(m *mutants.Mutant) ([]mutants.Failure, error) { return m.Check(*tree) })
-	if err := <-control; err != nil {
+	caught, bad := each(table, func(m *mutants.Mutant) ([]mutants.Failure, error) { return m.Check(tree) })
+	var control errgroup.Group
+	control.SetLimit(max(*parallel, 1))
+	for _, check := range checks {
+		control.Go(check)
+	}
+	if err := control.Wait(); err != nil {
 		return err
 	}
 	fmt.Printf("%d mutants: %d caught, %d spare guards\n", len(table), caught, len(table)-caught-len(bad))

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Failure is a test that failed, and the start of what it said.
@@ -17,8 +19,16 @@ type Failure struct {
 	Message string
 }
 
+// A Tree is the source that mutants are made from.
+type Tree struct {
+	Root string
+	// Cache, if set, is a build cache in the temporary folder's file system. Each mutant then
+	// builds in a linked copy that goes with it, since their packages come to about 50 MB each.
+	Cache string
+}
+
 // Check returns the failures of the mutant's tests, and an error if any passes.
-func (m *Mutant) Check(tree string) (failures []Failure, err error) {
+func (m *Mutant) Check(tree Tree) (failures []Failure, err error) {
 	b, err := m.build(tree)
 	if err != nil {
 		return nil, err
@@ -42,7 +52,7 @@ func (m *Mutant) Check(tree string) (failures []Failure, err error) {
 }
 
 // Search returns all the tests of some packages that the mutant fails.
-func (m *Mutant) Search(tree string, packages []string) (failures []Failure, err error) {
+func (m *Mutant) Search(tree Tree, packages []string) (failures []Failure, err error) {
 	b, err := m.build(tree)
 	if err != nil {
 		return nil, err
@@ -58,53 +68,70 @@ func (m *Mutant) Search(tree string, packages []string) (failures []Failure, err
 	return failures, nil
 }
 
-// Control requires all the table's tests to pass on the tree as it is. Otherwise
-// their failures would show nothing.
-func Control(tree string, table []*Mutant) error {
-	b, err := new(Mutant).build(tree)
+// Control compiles the table's tests for the tree as it is, which fills its cache. It returns a check for each,
+// which requires it to pass. Otherwise its failures would show nothing.
+func Control(tree Tree, table []*Mutant, parallel int) (checks []func() error, remove func(), err error) {
+	b, err := new(Mutant).build(Tree{Root: tree.Root})
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	defer b.remove()
-	done := make(map[Test]bool)
+	b.cache = tree.Cache
+	var compiling errgroup.Group
+	compiling.SetLimit(parallel)
+	seen := make(map[Test]bool)
 	for _, m := range table {
 		for _, t := range m.Tests {
-			if done[t] {
-				continue
+			if all := (Test{Package: t.Package}); !seen[all] {
+				first := len(seen) == 0 // which builds what most of the others share
+				seen[all] = true
+				compiling.Go(func() error { _, err := b.compile(t.Package); return err })
+				if first {
+					_ = compiling.Wait()
+				}
 			}
-			done[t] = true
-			if failed, err := b.run(t); err != nil {
-				return err
-			} else if len(failed) > 0 {
-				return fmt.Errorf("%s fails with every guard in: %s", t.Name, failed[0].Message)
+			if !seen[t] {
+				seen[t], checks = true, append(checks, func() error { return b.pass(t) })
 			}
 		}
 	}
-	return nil
+	return checks, b.remove, compiling.Wait()
+}
+
+func (b build) pass(t Test) error {
+	failed, err := b.run(t)
+	if len(failed) > 0 {
+		return fmt.Errorf("%s fails with every guard in: %s", t.Name, failed[0].Message)
+	}
+	return err
 }
 
 // A build is a folder with a mutant's files, and the test programs made from them.
-type build struct{ tree, dir string }
+type build struct{ tree, dir, cache string }
 
 func (b build) overlay() string { return filepath.Join(b.dir, "overlay.json") }
 func (b build) remove()         { _ = os.RemoveAll(b.dir) }
 
-func (m *Mutant) build(tree string) (build, error) {
-	files, err := m.apply(tree)
+func (m *Mutant) build(tree Tree) (build, error) {
+	files, err := m.apply(tree.Root)
 	if err != nil {
 		return build{}, err
 	}
-	if tree, err = filepath.Abs(tree); err != nil { // the overlay is also used from other folders
+	root, err := filepath.Abs(tree.Root) // the overlay is also used from other folders
+	if err != nil {
 		return build{}, err
 	}
 	dir, err := os.MkdirTemp("", "seam-mutant")
 	if err != nil {
 		return build{}, err
 	}
-	b, replace := build{tree, dir}, make(map[string]string)
+	b, replace := build{tree: root, dir: dir}, make(map[string]string)
 	for path, text := range files {
-		replace[filepath.Join(tree, path)] = b.file(path)
+		replace[filepath.Join(root, path)] = b.file(path)
 		err = errors.Join(err, os.WriteFile(b.file(path), []byte(text), 0o600))
+	}
+	if tree.Cache != "" {
+		b.cache = filepath.Join(dir, "cache")
+		err = errors.Join(err, exec.Command("cp", "-al", tree.Cache, b.cache).Run())
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
 	if err = errors.Join(err, os.WriteFile(b.overlay(), overlay, 0o600)); err != nil {
@@ -188,6 +215,9 @@ func (b build) run(t Test) (failures []Failure, err error) {
 func (b build) command(dir, name string, args ...string) (string, error) {
 	cmd := exec.Command(name, args...)
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOFLAGS="+os.Getenv("GOFLAGS")+" -trimpath -overlay="+b.overlay())
+	if b.cache != "" {
+		cmd.Env = append(cmd.Env, "GOCACHE="+b.cache)
+	}
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }
