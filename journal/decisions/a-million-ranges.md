@@ -156,3 +156,23 @@ The bound on transfers has no test of its own. The simulator passed 60 seeds wit
 Its rate rose to cover any store each hour, which is 300 MB/s at a terabyte. The checks that a store begins now read 16 MiB a second on all their voters together, and so each store reads about that.
 With that cap alone every range would be overdue, and whichever woke first would be checked, so that some would wait for days. So the interval grows with the store, to 21 hours at a terabyte.
 This was worked out and has a test of its arithmetic. It was not run on a store that is large enough to meet it, which is 48 GB.
+
+## Beyond 24 nodes
+
+A rehearsal for the fleet had 27 nodes and 31,000 ranges on one crowded machine. Each figure is from a few single runs.
+
+**A scan of ten keys took 1.3 to 1.6 s again.** Beyond 24 stores a relay seals a wide span for its callers. It cut the span into its ranges first, and floors are only tried on a single span, so it visited them all.
+It now asks the stores first, and cuts what is left. The scan takes 37 to 71 ms, and a count of everything 0.8 to 1.3 s, where it took 2.5 to 5.3.
+
+An attempt failed if any idle range was written between the stores' two answers. With 8,000 busy ranges those are about 2 s apart, and archival writes to two idle ranges a second, so by estimate one attempt in fifty would succeed.
+In a vast span, or after a failure, the stores are now asked while the fences hold. A range that has stirred is fenced too, and they are asked again. That also replaces the repeated questions about ranges amid an election.
+
+| four scanners beside 4,000 requests a second and archival | scan: median, 90% | write p99 | the machine's load |
+| --- | --- | --- | --- |
+| an attempt fails | 0.37, 1.16 s | 12 ms | 47 |
+| it is mended | 0.73, 0.75 s | 39 ms | 60 |
+| the same | 0.74, 0.77 s | 78 ms | 75 |
+
+**So at that size it is no gain.** Fences last longer by a round of questions, and the ranges then rest for their full second. It is kept for the size at which the old way would not finish.
+
+`seam check` made four exchanges for each range, each with a stream of its own. Small ranges with the same members now share them. For 30,600 ranges it took 4.3 s and 19 s of CPU, and takes 1.1 to 1.5 s and 3 to 4.

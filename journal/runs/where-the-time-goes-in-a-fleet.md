@@ -8,6 +8,7 @@ Each was written before its machines were rented.
 2. **What gives way first when that fleet is pushed**, with two or three times the rate, or with transfers? The same machines answer that.
 3. **With add locks on, do 18 machines carry four times the transfers of three?** One machine has too few cores to say. It takes 21 machines of 4 cores, and two drivers of 8.
 4. **Where does the time go after the changes to the request's path and the engine, and how much of the first run's tail was its drivers'?** It takes the 102 machines again, with 48 drivers.
+5. **Does the whole job hold with 500,000 ranges, transfers beside it, and faults, and do the promises?** One machine holds a tenth of those ranges, and cannot lose a zone. It takes the 102 machines, 32 drivers, and one to record. That also answers question 4.
 
 ## The method
 
