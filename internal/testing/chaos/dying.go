@@ -17,7 +17,7 @@ import (
 )
 
 // mostWrites is more than a coordinator makes to its sockets for a transaction that meets no other.
-func mostWrites(r *run) int {
+func (r *run) mostWrites() int {
 	if r.spreads { // it asks for a sequencer's name, and for a ticket
 		return 11
 	}
@@ -73,7 +73,7 @@ func (a alone) Submit(reqs []*seampb.Request, to impl.Responder) {
 
 // coordinateAndDie runs a transaction in a coordinator that dies after so many writes to its sockets. That is a
 // node's coordinator with no store, since whole nodes cannot be killed at a chosen step, or five times a second.
-func coordinateAndDie(r *run, op checker.Op, writes int) *checker.Op {
+func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	life, die := context.WithTimeout(r.ctx, requestTimeout)
 	defer die()
 	f := &fuse{blow: die}
@@ -117,7 +117,7 @@ func coordinateAndDie(r *run, op checker.Op, writes int) *checker.Op {
 }
 
 // sendAndDie sends a transaction from a new client, which hangs up on its node after a while.
-func sendAndDie(r *run, op checker.Op, after time.Duration) *checker.Op {
+func (r *run) sendAndDie(op checker.Op, after time.Duration) *checker.Op {
 	c, err := dialGo(r.goClients[0].endpoints, r.secure)
 	if err != nil {
 		panic(err) // other clients were made from the same

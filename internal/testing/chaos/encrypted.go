@@ -23,7 +23,7 @@ func newSealing(dir string) (*sealing, error) {
 }
 
 // refusesToEncrypt requires that a cluster which may have nodes of the previous release writes nothing for an encrypted backup.
-func refusesToEncrypt(r *run) error {
+func (r *run) refusesToEncrypt() error {
 	s, err := newSealing(r.cfg.Dir)
 	if err != nil {
 		return err

@@ -80,7 +80,7 @@ func harry(s strike, n *local.Node, wait func(time.Duration) bool) error {
 func harrySlowDisk(s strike, n *local.Node, wait func(time.Duration) bool) error {
 	delay := 20 * time.Millisecond << rand.N(6)
 	s.note("delay every fsync of %v by %v", n, delay)
-	mend, err := tamperWithSyncs(s.run, n, fmt.Sprint("delay_enter=", delay.Microseconds()))
+	mend, err := s.tamperWithSyncs(n, fmt.Sprint("delay_enter=", delay.Microseconds()))
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (s strike) cutPower(victims int) error {
 		if hasOwnDisk(n) {
 			continue
 		}
-		if err := errors.Join(mountDisk(s.run, n, 1500), command(s.ctx, "sync", "-f", n.Dir)); err != nil {
+		if err := errors.Join(s.mountDisk(n, 1500), command(s.ctx, "sync", "-f", n.Dir)); err != nil {
 			return err
 		}
 	}

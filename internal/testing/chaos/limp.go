@@ -40,7 +40,7 @@ func (r *run) sendLate(n *local.Node) (mend func(), err error) {
 
 func (r *run) slowSyncs(n *local.Node) (mend func(), err error) {
 	r.note("delay every fsync of %v by 40 ms", n)
-	return tamperWithSyncs(r, n, "delay_enter=40000")
+	return r.tamperWithSyncs(n, "delay_enter=40000")
 }
 
 func (r *run) stutter(n *local.Node) (mend func(), err error) {
@@ -93,7 +93,7 @@ func limpScript(limps ...limp) Script {
 		r.startWorkload()
 		return r.underLedger(r.ledgerOf(60), func(t *traffic) error {
 			for i, l := range limps {
-				if err := outlast(r, t, l, r.cluster.Node(i%3)); err != nil {
+				if err := r.outlast(t, l, r.cluster.Node(i%3)); err != nil {
 					return err
 				}
 			}
@@ -103,7 +103,7 @@ func limpScript(limps ...limp) Script {
 }
 
 // outlast requires that a slow node loses its leaders, is said to be avoided, stays so, and gets its share back.
-func outlast(r *run, t *traffic, l limp, victim *local.Node) error {
+func (r *run) outlast(t *traffic, l limp, victim *local.Node) error {
 	nodes := r.cluster.Nodes()
 	if err := r.awaitBalance(); err != nil {
 		return err
@@ -116,7 +116,7 @@ func outlast(r *run, t *traffic, l limp, victim *local.Node) error {
 		return expect(r.metric(victim, avoidedGauge) == 1 && r.metric(victim, leadersGauge) == 0, "%v still leads", victim)
 	})
 	began, won := r.now(), r.growth([]*local.Node{victim}, elections)
-	err = errors.Join(err, sleep(r.ctx, 10*time.Second), saysAvoided(r, victim), expect(won() == 0, "%v led again while it was slow", victim))
+	err = errors.Join(err, sleep(r.ctx, 10*time.Second), r.saysAvoided(victim), expect(won() == 0, "%v led again while it was slow", victim))
 	r.measure("%v had no leaders after %v; then %s", victim, took, t.since(began))
 	mend()
 	took, returned := r.timed(r.balanced(nodes))
@@ -124,7 +124,7 @@ func outlast(r *run, t *traffic, l limp, victim *local.Node) error {
 	return errors.Join(err, returned)
 }
 
-func saysAvoided(r *run, n *local.Node) error {
+func (r *run) saysAvoided(n *local.Node) error {
 	type node struct{ Addr, Avoided string }
 	var status struct{ Nodes []node }
 	if err := r.seam(r.ctx, &status, "status"); err != nil {

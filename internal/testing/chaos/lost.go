@@ -54,7 +54,7 @@ func (r *run) noteMissing() error {
 func (r *run) declareLost() error {
 	for _, id := range r.lost {
 		r.note("declare store %s gone, unless it runs", id)
-		if err := await(r.ctx, settleLimit, func(ctx context.Context) error { return drop(r, ctx, id) }); err != nil {
+		if err := await(r.ctx, settleLimit, func(ctx context.Context) error { return r.drop(ctx, id) }); err != nil {
 			return err
 		}
 	}
@@ -63,7 +63,7 @@ func (r *run) declareLost() error {
 }
 
 // drop is the condition that a store runs, or that it has been declared gone and no range names it.
-func drop(r *run, ctx context.Context, id string) error {
+func (r *run) drop(ctx context.Context, id string) error {
 	if err := r.seam(ctx, nil, "node", "remove", "--force", "--no-wait", id); err != nil && strings.Contains(err.Error(), "is running") {
 		return nil
 	} else if err != nil {

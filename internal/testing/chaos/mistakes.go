@@ -23,7 +23,7 @@ var mistakes = []fault{
 }
 
 // scratch returns a folder that lasts as long as the run's.
-func scratch(r *run, name string) (string, error) { return os.MkdirTemp(r.cluster.Dir(), name+"-") }
+func (r *run) scratch(name string) (string, error) { return os.MkdirTemp(r.cluster.Dir(), name+"-") }
 
 func (s strike) stray(n *local.Node, dir string, atItsAddress bool, seeds ...string) (local.Stray, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, settleLimit)
@@ -54,7 +54,7 @@ func (s strike) lose(stray local.Stray) error {
 // clone starts a copy of a node's folder: first beside the node, and then while it is paused.
 func (s strike) clone() error {
 	n := s.nodes[0]
-	dir, err := scratch(s.run, "clone")
+	dir, err := s.scratch("clone")
 	if err := errors.Join(err, s.awaitWhole(), s.noteLost(n)); err != nil {
 		return err
 	}
@@ -155,7 +155,7 @@ func (s strike) keepsStore(n *local.Node, dir string) error {
 func (s strike) anotherClustersFolder() (string, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, settleLimit)
 	defer cancel()
-	dir, err := scratch(s.run, "foreign")
+	dir, err := s.scratch("foreign")
 	if err != nil {
 		return "", err
 	}
@@ -176,7 +176,7 @@ func (s strike) anotherClustersFolder() (string, error) {
 // reuseAddress is forgetful, while a new node has the address of the one that knows better.
 func (s strike) reuseAddress() error {
 	a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
-	dir, err := scratch(s.run, "heir")
+	dir, err := s.scratch("heir")
 	if err := errors.Join(err, s.awaitWhole()); err != nil {
 		return err
 	}
@@ -203,7 +203,7 @@ func (s strike) reuseAddress() error {
 // clients go on calling there, and must notice.
 func (s strike) neighbor() error {
 	n := s.nodes[0]
-	dir, err := scratch(s.run, "neighbor")
+	dir, err := s.scratch("neighbor")
 	if err != nil {
 		return err
 	}
@@ -229,7 +229,7 @@ func (s strike) neighbor() error {
 // initAgain runs init on a node as it returns empty, with only itself in --join.
 func (s strike) initAgain() error {
 	n := s.nodes[0]
-	dir, err := scratch(s.run, "empty")
+	dir, err := s.scratch("empty")
 	if err != nil {
 		return err
 	}

@@ -179,7 +179,7 @@ func (p ReplayPlan) strandHalfway(r *run, deck []fault, script Script, recorder 
 	r.network.sever()
 	r.network.set(nil)
 	return recorder.Move(func() (replay.Config, error) {
-		if err := errors.Join(r.reboot(struck[1:]...), r.start(struck[1:]...), await(r.ctx, settleLimit, namesAwaited(r, struck[1], struck[0]))); err != nil {
+		if err := errors.Join(r.reboot(struck[1:]...), r.start(struck[1:]...), await(r.ctx, settleLimit, r.namesAwaited(struck[1], struck[0]))); err != nil {
 			return replay.Config{}, err
 		}
 		return p.replaceCluster(r, script)
@@ -199,10 +199,10 @@ func (p ReplayPlan) restoreHalfway(r *run, deck []fault, script Script, recorder
 		return errors.New(alarms[0].What)
 	}
 	r.kill(r.cluster.Nodes()...)
-	if err := errors.Join(r.seam(r.ctx, nil, "backup", "verify", dir), foundSuccessor(r, script)); err != nil {
+	if err := errors.Join(r.seam(r.ctx, nil, "backup", "verify", dir), r.foundSuccessor(script)); err != nil {
 		return err
 	}
-	if err := restoreRoughly(r, "--from", dir); err != nil {
+	if err := r.restoreRoughly("--from", dir); err != nil {
 		return err
 	}
 	cfg, err := p.config(r)
@@ -213,7 +213,7 @@ func (p ReplayPlan) restoreHalfway(r *run, deck []fault, script Script, recorder
 }
 
 func (p ReplayPlan) replaceCluster(r *run, script Script) (cfg replay.Config, _ error) {
-	if report, err := salvage(r); err != nil {
+	if report, err := r.salvage(); err != nil {
 		return cfg, err
 	} else if len(report.Doubtful) == 0 {
 		return cfg, errors.New("no range had lost its majority")
@@ -222,7 +222,7 @@ func (p ReplayPlan) replaceCluster(r *run, script Script) (cfg replay.Config, _ 
 		return cfg, errors.New(alarms[0].What)
 	}
 	r.kill(r.cluster.Nodes()...)
-	if err := errors.Join(restoreInto(r, script), r.seam(r.ctx, nil, "doubt", "clear", "", "")); err != nil {
+	if err := errors.Join(r.restoreInto(script), r.seam(r.ctx, nil, "doubt", "clear", "", "")); err != nil {
 		return cfg, err
 	}
 	return p.config(r)
@@ -254,22 +254,22 @@ func (p ReplayPlan) config(r *run) (cfg replay.Config, err error) {
 	if r.secure == nil {
 		return cfg, nil
 	}
-	limited, err := dialLimited(r, "limited", replay.Prefix)
+	limited, err := r.dialLimited("limited", replay.Prefix)
 	if err != nil {
 		return cfg, err
 	}
 	cfg.Clients = append(cfg.Clients, limited)
-	cfg.Intruder, err = dialLimited(r, "intruder", replay.EntryPrefix)
+	cfg.Intruder, err = r.dialLimited("intruder", replay.EntryPrefix)
 	return cfg, err
 }
 
 // dialLimited returns a client with a new certificate, which allows only the keys with a prefix.
-func dialLimited(r *run, name, prefix string) (*client.Client, error) {
-	secure, err := issue(r, certs.Grant{Role: certs.Client, Name: name, Prefixes: [][]byte{[]byte(prefix)}})
+func (r *run) dialLimited(name, prefix string) (*client.Client, error) {
+	secure, err := r.issue(certs.Grant{Role: certs.Client, Name: name, Prefixes: [][]byte{[]byte(prefix)}})
 	if err != nil {
 		return nil, err
 	}
-	via, err := dialAs(r, secure)
+	via, err := r.dialAs(secure)
 	return via.Client, err
 }
 

@@ -47,11 +47,11 @@ func (s *salvageReport) lists(keys []string) bool {
 	return false
 }
 
-func salvageDir(r *run) string { return filepath.Join(r.cfg.Dir, "salvage") }
+func (r *run) salvageDir() string { return filepath.Join(r.cfg.Dir, "salvage") }
 
-func salvage(r *run) (*salvageReport, error) {
+func (r *run) salvage() (*salvageReport, error) {
 	report := new(salvageReport)
-	if err := seamRoughly(r, report, func() error { return nil }, "salvage", "--yes", "--to", salvageDir(r)); err != nil {
+	if err := r.seamRoughly(report, func() error { return nil }, "salvage", "--yes", "--to", r.salvageDir()); err != nil {
 		return nil, err
 	}
 	r.note("the salvage has %d sound spans, %d doubtful ones, and %d transactions in doubt", report.SoundSpans, len(report.Doubtful), len(report.Transactions))
@@ -59,15 +59,15 @@ func salvage(r *run) (*salvageReport, error) {
 }
 
 // restoreInto gives the run a new cluster, restored from the salvage and opened. The old one's nodes stay as they are until the run ends.
-func restoreInto(r *run, next Script) error {
-	args := []string{"restore", "--from", salvageDir(r)}
-	if err := foundSuccessor(r, next); err != nil {
+func (r *run) restoreInto(next Script) error {
+	args := []string{"restore", "--from", r.salvageDir()}
+	if err := r.foundSuccessor(next); err != nil {
 		return err
 	}
 	if r.secure != nil {
 		args = append(args, "--old-nodes-are-gone")
 	}
-	err := seamRoughly(r, nil, func() error {
+	err := r.seamRoughly(nil, func() error {
 		victim := r.cluster.Node(rand.N(next.nodes))
 		r.kill(victim)
 		return errors.Join(sleep(r.ctx, rand.N(2*time.Second)), r.start(victim))
@@ -79,7 +79,7 @@ func restoreInto(r *run, next Script) error {
 }
 
 // seamRoughly runs a command twice at once, and kills both. The next run must succeed, whatever happens meanwhile.
-func seamRoughly(r *run, answer any, meanwhile func() error, args ...string) error {
+func (r *run) seamRoughly(answer any, meanwhile func() error, args ...string) error {
 	const longest = 600 * time.Millisecond
 	inParallel(2, 2, func(int) error {
 		ctx, cancel := context.WithTimeout(r.ctx, rand.N(longest))
@@ -95,7 +95,7 @@ func seamRoughly(r *run, answer any, meanwhile func() error, args ...string) err
 	})
 }
 
-func foundSuccessor(r *run, next Script) error {
+func (r *run) foundSuccessor(next Script) error {
 	old := &run{cluster: r.cluster, network: r.network, goClients: r.goClients, etcd: r.etcd}
 	r.cleanups = append(r.cleanups, old.close)
 	r.cluster, r.goClients, r.etcd, r.meters, r.lost = nil, nil, nil, nil, nil

@@ -48,7 +48,7 @@ func accessScript() Script {
 		for i, t := range trespasses {
 			err = errors.Join(err, expect(!allowed[i], "%s was allowed", t.what))
 		}
-		return errors.Join(err, logsAdminAction(r))
+		return errors.Join(err, r.logsAdminAction())
 	}}
 }
 
@@ -70,10 +70,10 @@ func (r *run) trespasses() (all []trespass, _ error) {
 			}})
 		}
 	}
-	reader, errReader := issue(r, certs.Grant{Role: certs.Reader, Name: "reader"})
-	writer, errWriter := issue(r, certs.Grant{Role: certs.Client, Name: "writer"})
-	limited, errLimited := issue(r, certs.Grant{Role: certs.Client, Name: "limited", Prefixes: [][]byte{[]byte("other/")}})
-	revoked, errRevoked := revokedInUse(r, key)
+	reader, errReader := r.issue(certs.Grant{Role: certs.Reader, Name: "reader"})
+	writer, errWriter := r.issue(certs.Grant{Role: certs.Client, Name: "writer"})
+	limited, errLimited := r.issue(certs.Grant{Role: certs.Client, Name: "limited", Prefixes: [][]byte{[]byte("other/")}})
+	revoked, errRevoked := r.revokedInUse(key)
 	elsewhere := filepath.Join(r.cfg.Dir, "other-authority")
 	if err := errors.Join(errReader, errWriter, errLimited, errRevoked, certs.Generate(elsewhere, nil)); err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func (r *run) trespasses() (all []trespass, _ error) {
 		{"a client of another prefix", limited, anything},
 		{"a reader", reader, []checker.Op{put}},
 	} {
-		vias, err := dialBoth(r, c.secure)
+		vias, err := r.dialBoth(c.secure)
 		if err != nil {
 			return nil, err
 		}
@@ -108,7 +108,7 @@ func (r *run) trespasses() (all []trespass, _ error) {
 			forbid(c.who, via, c.ops...)
 		}
 	}
-	plain, err := dialAs(r, writer)
+	plain, err := r.dialAs(writer)
 	return append(all, trespass{"a split by a client", func(ctx context.Context) error {
 		// The key is new each time, since a client may find that one begins a range already.
 		return plain.Split(ctx, fmt.Append(nil, key, r.serial.Add(1)))
@@ -116,13 +116,13 @@ func (r *run) trespasses() (all []trespass, _ error) {
 }
 
 // revokedInUse returns callers whose certificate was revoked while they were connected, as long ago as they may stay so.
-func revokedInUse(r *run, key string) ([]api, error) {
+func (r *run) revokedInUse(key string) ([]api, error) {
 	const name = "revoked"
-	secure, err := issue(r, certs.Grant{Role: certs.Client, Name: name})
+	secure, err := r.issue(certs.Grant{Role: certs.Client, Name: name})
 	if err != nil {
 		return nil, err
 	}
-	vias, err := dialBoth(r, secure)
+	vias, err := r.dialBoth(secure)
 	if err != nil {
 		return nil, err
 	}
@@ -137,13 +137,13 @@ func revokedInUse(r *run, key string) ([]api, error) {
 }
 
 // logsAdminAction requires that some node's log names the admin who has split a range.
-func logsAdminAction(r *run) error {
+func (r *run) logsAdminAction() error {
 	const name = "auditable"
-	secure, err := issue(r, certs.Grant{Role: certs.Admin, Name: name})
+	secure, err := r.issue(certs.Grant{Role: certs.Admin, Name: name})
 	if err != nil {
 		return err
 	}
-	admin, err := dialAs(r, secure)
+	admin, err := r.dialAs(secure)
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func logsAdminAction(r *run) error {
 }
 
 // issue makes a certificate, in a folder of the run that has its name.
-func issue(r *run, g certs.Grant) (*tls.Config, error) {
+func (r *run) issue(g certs.Grant) (*tls.Config, error) {
 	dir := filepath.Join(r.cfg.Dir, g.Name)
 	if err := certs.Issue(r.cfg.Certs, dir, g); err != nil {
 		return nil, err
@@ -168,7 +168,7 @@ func issue(r *run, g certs.Grant) (*tls.Config, error) {
 }
 
 // dialAs returns a Go client that lasts as long as the run.
-func dialAs(r *run, secure *tls.Config) (*goAPI, error) {
+func (r *run) dialAs(secure *tls.Config) (*goAPI, error) {
 	via, err := dialGo(r.endpoints, secure)
 	if err == nil {
 		r.cleanups = append(r.cleanups, func() { via.Close() })
@@ -177,8 +177,8 @@ func dialAs(r *run, secure *tls.Config) (*goAPI, error) {
 }
 
 // dialBoth returns a Go client, and an etcd client of the first node.
-func dialBoth(r *run, secure *tls.Config) ([]api, error) {
-	native, err := dialAs(r, secure)
+func (r *run) dialBoth(secure *tls.Config) ([]api, error) {
+	native, err := r.dialAs(secure)
 	if err != nil {
 		return nil, err
 	}

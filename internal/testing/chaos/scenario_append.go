@@ -25,11 +25,11 @@ func appendScript(full bool) Script {
 	duration := sized(full, 90*time.Second, 8*time.Second)
 	names := sized(full, []string{"kill", "kill-majority", "kill-all", "flap", "stop", "pause", "wipe", "restore", "partition", "mute"}, []string{"kill", "pause"})
 	return Script{nodes: 4, secure: true, settings: StormSettings, play: func(r *run) error {
-		secure, err := issue(r, certs.Grant{Role: certs.Client, Name: "teller", Prefixes: [][]byte{[]byte("till/")}, AppendOnly: [][]byte{[]byte(entriesPrefix)}})
+		secure, err := r.issue(certs.Grant{Role: certs.Client, Name: "teller", Prefixes: [][]byte{[]byte("till/")}, AppendOnly: [][]byte{[]byte(entriesPrefix)}})
 		if err != nil {
 			return err
 		}
-		native, err := dialAs(r, secure)
+		native, err := r.dialAs(secure)
 		if err != nil {
 			return err
 		}

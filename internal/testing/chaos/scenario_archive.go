@@ -24,7 +24,7 @@ func archiveScript(full bool) Script {
 	duration := sized(full, 90*time.Second, 10*time.Second)
 	names := sized(full, []string{"kill", "kill-majority", "kill-all", "flap", "stop", "pause", "wipe", "partition", "mute", "deafen"}, []string{"kill", "pause"})
 	return Script{nodes: 4, settings: StormSettings, play: func(r *run) error {
-		c, err := dialInternal(r)
+		c, err := r.dialInternal()
 		if err != nil {
 			return err
 		}
@@ -55,7 +55,7 @@ func archiveScript(full bool) Script {
 }
 
 // dialInternal returns a client of its own, with the calls that only Seam's commands have.
-func dialInternal(r *run) (*client.Client, error) {
+func (r *run) dialInternal() (*client.Client, error) {
 	return client.New(client.Config{Endpoints: r.endpoints, TLS: r.secure, Insecure: r.secure == nil})
 }
 

@@ -34,13 +34,13 @@ func backupScript(full bool) Script {
 			return err
 		}
 		r.kill(r.cluster.Nodes()...)
-		if err := errors.Join(r.seam(r.ctx, nil, "backup", "verify", dir), foundSuccessor(r, Script{nodes: 4, settings: settings})); err != nil {
+		if err := errors.Join(r.seam(r.ctx, nil, "backup", "verify", dir), r.foundSuccessor(Script{nodes: 4, settings: settings})); err != nil {
 			return err
 		}
-		if err := restoreRoughly(r, "--from", dir, "--at", fmt.Sprint(at)); err != nil {
+		if err := r.restoreRoughly("--from", dir, "--at", fmt.Sprint(at)); err != nil {
 			return err
 		}
-		got, err := scanAll(r)
+		got, err := r.scanAll()
 		if err != nil || !slices.EqualFunc(got, want, sameItem) {
 			return errors.Join(err, fmt.Errorf("the restore of %d has %d keys, which are not the %d of a scan then", at, len(got), len(want)))
 		}
@@ -57,7 +57,7 @@ func sameItem(a, b client.Item) bool {
 	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Modified == b.Modified && a.Created == b.Created && a.Version == b.Version
 }
 
-func scanAll(r *run, options ...client.ReadOption) (items []client.Item, err error) {
+func (r *run) scanAll(options ...client.ReadOption) (items []client.Item, err error) {
 	err = await(r.ctx, settleLimit, func(ctx context.Context) error {
 		page, err := r.goClients[0].Scan(ctx, nil, nil, options...)
 		items = page.Items
@@ -67,8 +67,8 @@ func scanAll(r *run, options ...client.ReadOption) (items []client.Item, err err
 }
 
 // restoreRoughly allows that one of the runs which are killed gets to the end.
-func restoreRoughly(r *run, args ...string) error {
-	err := seamRoughly(r, nil, func() error {
+func (r *run) restoreRoughly(args ...string) error {
+	err := r.seamRoughly(nil, func() error {
 		victim := r.cluster.Node(rand.N(len(r.endpoints)))
 		r.kill(victim)
 		return errors.Join(sleep(r.ctx, rand.N(2*time.Second)), r.start(victim))
@@ -82,20 +82,20 @@ func restoreRoughly(r *run, args ...string) error {
 // backUpInStorm returns a time that the files cover, and what a scan showed for it.
 func (b *books) backUpInStorm(dir string, faults int) (at int64, items []client.Item, _ error) {
 	defer b.startPaying()()
-	defer startArchiving(b.run)()
+	defer b.startArchiving()()
 	sleep(b.ctx, 2*time.Second)
 	var first backupStatus
 	if err := inParallel(2, 2, func(i int) error {
 		if i == 0 {
 			return b.seam(b.ctx, &first, "backup", "--to", dir, "--follow", "--detach")
 		}
-		return strikeOwner(b.run, 0)
+		return b.strikeOwner(0)
 	}); err != nil {
 		return 0, nil, err
 	}
-	stopWatching := watchBackup(b.run)
+	stopWatching := b.watchBackup()
 	for i := range faults {
-		if err := strikeOwner(b.run, i+1); err != nil {
+		if err := b.strikeOwner(i + 1); err != nil {
 			return 0, nil, err
 		}
 		if i == faults/2 {
@@ -128,7 +128,7 @@ func (b *books) scanAtAPayment(after int64) (at int64, items []client.Item, err 
 	}); err != nil {
 		return 0, nil, err
 	}
-	items, err = scanAll(b.run, client.AtConfirmed(at))
+	items, err = b.scanAll(client.AtConfirmed(at))
 	return at, items, err
 }
 
@@ -141,7 +141,7 @@ func (r *run) backupStatus(ctx context.Context) (job backupStatus, _ error) {
 }
 
 // strikeOwner kills or pauses the node that runs the backup, for long enough that it needs snapshots.
-func strikeOwner(r *run, turn int) error {
+func (r *run) strikeOwner(turn int) error {
 	var owner *local.Node
 	if err := await(r.ctx, settleLimit, func(ctx context.Context) error {
 		job, err := r.backupStatus(ctx)
@@ -163,7 +163,7 @@ func strikeOwner(r *run, turn int) error {
 }
 
 // watchBackup finds the greatest age of the latest time that the files can restore.
-func watchBackup(r *run) (stop func() time.Duration) {
+func (r *run) watchBackup() (stop func() time.Duration) {
 	var worst time.Duration
 	var wg sync.WaitGroup
 	ctx, cancel := context.WithCancel(r.ctx)
@@ -186,7 +186,7 @@ func watchBackup(r *run) (stop func() time.Duration) {
 }
 
 // startArchiving fills a journal, and deletes its older spans, whose ranges then merge.
-func startArchiving(r *run) (stop func()) {
+func (r *run) startArchiving() (stop func()) {
 	const perSpan, spansKept = 200, 3
 	var wg sync.WaitGroup
 	ctx, cancel := context.WithCancel(r.ctx)

@@ -32,7 +32,7 @@ func cardsScript(full bool) Script {
 	duration := sized(full, 90*time.Second, 10*time.Second)
 	names := sized(full, []string{"kill", "kill-majority", "kill-all", "flap", "stop", "pause", "wipe", "partition", "mute", "deafen"}, []string{"kill", "pause"})
 	return Script{nodes: 4, settings: override(StormSettings, []string{"range.max-bytes=128KiB"}), play: func(r *run) error {
-		c, err := dialInternal(r)
+		c, err := r.dialInternal()
 		if err != nil {
 			return err
 		}

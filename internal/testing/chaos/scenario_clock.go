@@ -72,7 +72,7 @@ func clockScript(jumps [][3]time.Duration) Script {
 			for _, skews := range jumps {
 				began := r.now()
 				err := inParallel(len(skews), 1, func(i int) error { return setSkew(r.cluster.Node(i), skews[i]) })
-				if err := errors.Join(err, sleep(r.ctx, 6*time.Second), seesSkews(r, skews)); err != nil {
+				if err := errors.Join(err, sleep(r.ctx, 6*time.Second), r.seesSkews(skews)); err != nil {
 					return err
 				}
 				r.measure("clocks off by %v: %s", skews, t.since(began))
@@ -87,7 +87,7 @@ func clockScript(jumps [][3]time.Duration) Script {
 }
 
 // seesSkews makes sure that the fault is real, by the dates on the nodes' HTTP responses.
-func seesSkews(r *run, skews [3]time.Duration) error {
+func (r *run) seesSkews(skews [3]time.Duration) error {
 	return inParallel(len(skews), 1, func(i int) error {
 		ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
 		defer cancel()

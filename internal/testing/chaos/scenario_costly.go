@@ -81,7 +81,7 @@ func costlyScript() Script {
 		resident := r.watchMemory()
 		for _, b := range append(slices.Clip(burdens), fullListings) {
 			stop := r.burden(b, plainDialer(r.endpoints[0]))
-			err := othersAreServed(r, make([]byte, 100))
+			err := r.othersAreServed(make([]byte, 100))
 			stop()
 			most := resident()
 			r.measure("%s: the node took %d MiB at most", b.name, most>>20)

@@ -33,7 +33,7 @@ func (o outage) deposed() error {
 			return o.depose(o.c, func(reader api) error {
 				return inOrder(
 					func() error { return o.forget(o.a, o.b, backup, false, false) },
-					func() error { return expectRefusal(o.run, o.ranges, o.vigil/2, reader) },
+					func() error { return o.expectRefusal(o.ranges, o.vigil/2, reader) },
 				)
 			})
 		},
@@ -60,11 +60,11 @@ func (o outage) depose(victim *local.Node, then func(reader api) error) error {
 
 // leadAll hands every bulk range to a node. Balancing will soon take some away again.
 func (o outage) leadAll(n *local.Node) error {
-	return inParallel(o.ranges, o.ranges, func(i int) error { return handTo(o.run, n, o.bulkKey(i)) })
+	return inParallel(o.ranges, o.ranges, func(i int) error { return o.handTo(n, o.bulkKey(i)) })
 }
 
 // handTo makes a node the leader of a key's range.
-func handTo(r *run, n *local.Node, key string) error {
+func (r *run) handTo(n *local.Node, key string) error {
 	c := r.goClients[0]
 	return await(r.ctx, settleLimit, func(ctx context.Context) error {
 		rg, err := c.Describe(ctx, []byte(key))

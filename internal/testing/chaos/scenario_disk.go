@@ -26,7 +26,7 @@ const (
 func diskImage(n *local.Node) string { return n.Dir + ".ext4" }
 
 // mountDisk moves a node's folder onto a new file system of its own.
-func mountDisk(r *run, n *local.Node, mebibytes int) error {
+func (r *run) mountDisk(n *local.Node, mebibytes int) error {
 	r.kill(n)
 	saved, err := n.Copy()
 	if err != nil {
@@ -48,7 +48,7 @@ func mountDisk(r *run, n *local.Node, mebibytes int) error {
 
 // ballast takes all but so many bytes of the free space on a node's disk, which
 // mountDisk must have made. It replaces any earlier ballast.
-func ballast(r *run, n *local.Node, leave int) error {
+func (r *run) ballast(n *local.Node, leave int) error {
 	path := filepath.Join(n.Dir, "ballast")
 	size := r.metric(n, "seam_disk_free_bytes") - leave
 	if old, err := os.Stat(path); err == nil {
@@ -69,17 +69,17 @@ func (r *run) dropBallast(n *local.Node) error {
 func hungDiskScript() Script {
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		victim := r.cluster.Node(0)
-		if err := mountDisk(r, victim, 2048); err != nil {
+		if err := r.mountDisk(victim, 2048); err != nil {
 			return err
 		}
 		thaw := func() error { return command(context.Background(), "fsfreeze", "--unfreeze", victim.Dir) }
 		defer thaw() // not even SIGKILL ends a process that waits for a frozen disk
 		return r.underLedger(r.ledgerOf(100), func(t *traffic) error {
-			err := loseLeaders(r, t, victim, "has a frozen disk", func() error { return command(r.ctx, "fsfreeze", "--freeze", victim.Dir) })
+			err := r.loseLeaders(t, victim, "has a frozen disk", func() error { return command(r.ctx, "fsfreeze", "--freeze", victim.Dir) })
 			began := r.now()
 			sleep(r.ctx, 15*time.Second)
 			r.measure("while it stayed frozen: %s", t.since(began))
-			return errors.Join(err, comeBack(r, t, victim, thaw))
+			return errors.Join(err, r.comeBack(t, victim, thaw))
 		})
 	}}
 }
@@ -89,7 +89,7 @@ func hungDiskScript() Script {
 func oneFullDiskScript() Script {
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		victim := r.cluster.Node(0)
-		if err := mountDisk(r, victim, 512); err != nil {
+		if err := r.mountDisk(victim, 512); err != nil {
 			return err
 		}
 		return r.underLedger(r.ledgerOf(50), func(t *traffic) error {
@@ -120,7 +120,7 @@ func allFullDisksScript() Script {
 		each := func(do func(*local.Node) error) error {
 			return inParallel(len(nodes), 1, func(i int) error { return do(nodes[i]) })
 		}
-		if err := errors.Join(each(func(n *local.Node) error { return mountDisk(r, n, 512) }), r.carve(n, 100)); err != nil {
+		if err := errors.Join(each(func(n *local.Node) error { return r.mountDisk(n, 512) }), r.carve(n, 100)); err != nil {
 			return err
 		}
 		return r.duringLedger(r.ledgerOf(20), func(*traffic) error {
@@ -131,18 +131,18 @@ func allFullDisksScript() Script {
 				return errors.Join(err, r.awaitWhole())
 			}
 			return inOrder(
-				func() error { return each(func(n *local.Node) error { return ballast(r, n, 50<<20) }) },
+				func() error { return each(func(n *local.Node) error { return r.ballast(n, 50<<20) }) },
 				func() error { return await(r.ctx, settleLimit, r.reaches(nodes, diskFull, len(nodes))) },
-				func() error { return expectNoPuts(r, n, 3*time.Second) },
+				func() error { return r.expectNoPuts(n, 3*time.Second) },
 				func() error {
 					_, deleted := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.DeleteSpan, Key: r.bulkKey(0), End: r.bulkKey(n / 2)})
 					_, read := r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Scan, Key: r.bulkKey(0), End: r.bulkKey(n)})
 					return errors.Join(deleted, read)
 				},
 				recovery,
-				func() error { return each(func(n *local.Node) error { return ballast(r, n, 0) }) },
+				func() error { return each(func(n *local.Node) error { return r.ballast(n, 0) }) },
 				func() error { return sleep(r.ctx, 2*time.Second) },
-				func() error { return expectNoPuts(r, n, 10*time.Second) },
+				func() error { return r.expectNoPuts(n, 10*time.Second) },
 				recovery,
 			)
 		})
@@ -154,12 +154,12 @@ func neededDiskScript() Script {
 	const n = 50
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge, "node.dead-after=5s"}, play: func(r *run) error {
 		full, dead := r.cluster.Node(0), r.cluster.Node(1)
-		if err := errors.Join(mountDisk(r, full, 512), r.carve(n, 100)); err != nil {
+		if err := errors.Join(r.mountDisk(full, 512), r.carve(n, 100)); err != nil {
 			return err
 		}
 		return r.duringLedger(r.ledgerOf(20), func(t *traffic) error {
 			r.kill(dead)
-			err := errors.Join(r.writeAll(n), ballast(r, full, 24<<20), sleep(r.ctx, 3*time.Second))
+			err := errors.Join(r.writeAll(n), r.ballast(full, 24<<20), sleep(r.ctx, 3*time.Second))
 			began := r.now()
 			inParallel(n, n, func(i int) error {
 				for _, kind := range []checker.Kind{checker.Delete, checker.Get} {
@@ -183,7 +183,7 @@ func neededDiskScript() Script {
 func fullStartScript() Script {
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		victim := r.cluster.Node(0)
-		if err := mountDisk(r, victim, 512); err != nil {
+		if err := r.mountDisk(victim, 512); err != nil {
 			return err
 		}
 		return r.underLedger(r.ledgerOf(20), func(*traffic) error {
@@ -217,7 +217,7 @@ func fullStartScript() Script {
 }
 
 // expectNoPuts keeps writing to n bulk keys, and fails if any write is acknowledged.
-func expectNoPuts(r *run, n int, vigil time.Duration) error {
+func (r *run) expectNoPuts(n int, vigil time.Duration) error {
 	watching, stop := context.WithTimeout(r.ctx, vigil)
 	defer stop()
 	var refused atomic.Int64
@@ -245,11 +245,11 @@ func fsyncScript() Script {
 		return r.duringLedger(r.ledgerOf(20), func(*traffic) error {
 			victim := r.cluster.Node(0)
 			r.kill(r.cluster.Node(2))
-			mend, err := failSyncs(r, victim)
+			mend, err := r.failSyncs(victim)
 			if err != nil {
 				return err
 			}
-			err = expectNoPuts(r, n, 8*time.Second)
+			err = r.expectNoPuts(n, 8*time.Second)
 			mend()
 			began := r.now()
 			err = errors.Join(err, r.writeAll(n))
@@ -259,13 +259,13 @@ func fsyncScript() Script {
 	}}
 }
 
-func failSyncs(r *run, n *local.Node) (mend func(), err error) {
+func (r *run) failSyncs(n *local.Node) (mend func(), err error) {
 	r.note("fail every fsync of %v", n)
-	return tamperWithSyncs(r, n, "error=EIO")
+	return r.tamperWithSyncs(n, "error=EIO")
 }
 
 // tamperWithSyncs has strace inject a fault into each of a node's syncs.
-func tamperWithSyncs(r *run, n *local.Node, fault string) (mend func(), err error) {
+func (r *run) tamperWithSyncs(n *local.Node, fault string) (mend func(), err error) {
 	const calls = "fsync,fdatasync"
 	strace := exec.CommandContext(r.ctx, "strace", "-f", "-o", os.DevNull, "-p", strconv.Itoa(n.PID()), "-e", "trace="+calls, "-e", "inject="+calls+":"+fault)
 	messages, err := strace.StderrPipe()
@@ -294,12 +294,12 @@ func corruptScript() Script {
 		return r.underLedger(r.ledgerOf(20), func(*traffic) error {
 			nodes := r.cluster.Nodes()
 			return inOrder(
-				func() error { return damageFiles(r, nodes[0], "log/*") },
-				func() error { return damageFiles(r, nodes[1], "state/*.sst") },
-				func() error { return damageSnapshots(r, nodes[2], "x4001 ") },
-				func() error { return damageEntry(r, nodes[1], n+1) },
+				func() error { return r.damageFiles(nodes[0], "log/*") },
+				func() error { return r.damageFiles(nodes[1], "state/*.sst") },
+				func() error { return r.damageSnapshots(nodes[2], "x4001 ") },
+				func() error { return r.damageEntry(nodes[1], n+1) },
 				r.awaitChecks,
-				func() error { return damageReplica(r, nodes[0], n) },
+				func() error { return r.damageReplica(nodes[0], n) },
 			)
 		})
 	}}
@@ -344,7 +344,7 @@ func disputedScript() Script {
 }
 
 // damageFiles flips a bit near the start of some of a store's files.
-func damageFiles(r *run, n *local.Node, pattern string) error {
+func (r *run) damageFiles(n *local.Node, pattern string) error {
 	r.kill(n)
 	paths, err := filepath.Glob(filepath.Join(n.Dir, "store", pattern))
 	for _, path := range paths {
@@ -375,7 +375,7 @@ func firstFrame(path string, data []byte) int {
 }
 
 // damageSnapshots wipes a node, and for a time garbles some bytes on their way to it.
-func damageSnapshots(r *run, n *local.Node, bytes string) error {
+func (r *run) damageSnapshots(n *local.Node, bytes string) error {
 	r.kill(n)
 	r.setLinks(link{garble: bytes, mask: oneBit}, func(_, to int) bool { return to == n.Index })
 	err := errors.Join(n.Wipe(), r.start(n), sleep(r.ctx, 8*time.Second))
@@ -400,7 +400,7 @@ func (r *run) awaitChecks() error {
 const badFrames = "seam_peer_bad_frames_total"
 
 // garbleValue writes a bulk key, whose value is changed on its way to a follower on n.
-func garbleValue(r *run, n *local.Node, key int, mask string) error {
+func (r *run) garbleValue(n *local.Node, key int, mask string) error {
 	return r.garble(n, mask, func() error {
 		return failure(r.insist(r.ctx, r.goClients[0], checker.Op{Kind: checker.Put, Key: r.bulkKey(key), Value: r.newLabel(333)}))
 	})
@@ -417,8 +417,8 @@ func (r *run) garble(n *local.Node, mask string, write func() error) error {
 }
 
 // damageEntry flips a bit of a log entry on the wire, which must not reach a disk.
-func damageEntry(r *run, n *local.Node, key int) error {
-	err := errors.Join(garbleValue(r, n, key, oneBit), r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
+func (r *run) damageEntry(n *local.Node, key int) error {
+	err := errors.Join(r.garbleValue(n, key, oneBit), r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
 	_, whole := r.timed(r.rebuilt)
 	refused, stored := r.metric(n, badFrames), r.total(r.cluster.Nodes(), divergedCount) > 0
 	r.measure("%d frames were refused while a log entry was garbled", refused)
@@ -427,8 +427,8 @@ func damageEntry(r *run, n *local.Node, key int) error {
 
 // damageReplica changes a value in a way that the frame's checksum cannot see, as
 // bad memory might before it was taken. The follower stores it under good checksums.
-func damageReplica(r *run, n *local.Node, key int) error {
-	err := garbleValue(r, n, key, blindSpot)
+func (r *run) damageReplica(n *local.Node, key int) error {
+	err := r.garbleValue(n, key, blindSpot)
 	found, notFound := r.timed(r.reaches(r.cluster.Nodes(), divergedCount, 1))
 	err = errors.Join(err, notFound, r.seam(r.ctx, nil, "node", "drain", "--cancel", n.Addr))
 	whole, rebuilt := r.timed(r.rebuilt)

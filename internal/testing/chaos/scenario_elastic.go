@@ -89,7 +89,7 @@ func (e *elastic) newcomer() (*local.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n, attend(e.run, n)
+	return n, e.attend(n)
 }
 
 // retire removes a node, and destroys its disk the moment that the command allows it.
@@ -151,7 +151,7 @@ func (e *elastic) serves() error {
 }
 
 // attend gives a node that joined during the run its own callers, and its part in the verdict.
-func attend(r *run, n *local.Node) error {
+func (r *run) attend(n *local.Node) error {
 	via, err := dialEtcd(n.Addr, r.secure)
 	if err != nil {
 		return err

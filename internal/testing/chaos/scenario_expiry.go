@@ -21,7 +21,7 @@ const keyLife, mostRounds = 10 * time.Second, 12
 // may be missing from a scan only if its last put was sent at least keyLife before that scan ended.
 func expiryScript(full bool) Script {
 	script := Script{nodes: 3, settings: StormSettings, play: func(r *run) error {
-		c, err := dialInternal(r)
+		c, err := r.dialInternal()
 		if err != nil {
 			return err
 		}

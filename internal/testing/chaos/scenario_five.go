@@ -11,7 +11,7 @@ import (
 )
 
 // setReplicas returns once every range has so many voters, and they agree.
-func setReplicas(r *run, n int) error {
+func (r *run) setReplicas(n int) error {
 	began := r.now()
 	r.note("set replicas=%d", n)
 	err := errors.Join(r.insistOn("config", "set", fmt.Sprint("replicas=", n)), await(r.ctx, rearrangeLimit, r.everyRange(func(rg placed) error {
@@ -25,7 +25,7 @@ func setReplicas(r *run, n int) error {
 func (s Script) WithReplicas(n int) Script {
 	play := s.play
 	s.play = func(r *run) error {
-		return inOrder(func() error { return setReplicas(r, n) }, func() error { return play(r) })
+		return inOrder(func() error { return r.setReplicas(n) }, func() error { return play(r) })
 	}
 	return s
 }
@@ -59,7 +59,7 @@ var doubleFaults = []doubleFault{
 }
 
 // underDoubleFaults plays a story during each of those faults, with the nodes that are left.
-func underDoubleFaults(r *run, rounds int, story func(f doubleFault, began time.Duration, left []*local.Node) error) error {
+func (r *run) underDoubleFaults(rounds int, story func(f doubleFault, began time.Duration, left []*local.Node) error) error {
 	rng := r.random(0)
 	for _, f := range slices.Repeat(doubleFaults, rounds) {
 		nodes, began := slices.Clone(r.cluster.Nodes()), r.now()
@@ -82,11 +82,11 @@ func fiveScript(full bool) Script {
 	return Script{nodes: nodes, zones: fiveZones, machines: nodes, settings: StormSettings, demands: demands, play: func(r *run) error {
 		r.startWorkload()
 		r.startReshaping()
-		if err := setReplicas(r, 5); err != nil {
+		if err := r.setReplicas(5); err != nil {
 			return err
 		}
 		s := strike{run: r}
-		return underDoubleFaults(r, sized(full, 4, 1), func(f doubleFault, began time.Duration, left []*local.Node) error {
+		return r.underDoubleFaults(sized(full, 4, 1), func(f doubleFault, began time.Duration, left []*local.Node) error {
 			merged, vias := r.growth(left, merges), []api{r.goClients[0]}
 			for _, n := range left {
 				vias = append(vias, r.etcd[n.Index])
@@ -107,15 +107,15 @@ func fiveLedgerScript() Script {
 	settings := []string{"range.merge-after=2s", "range.min-bytes=8KiB"}
 	return Script{nodes: 6, zones: fiveZones, machines: 6, direct: true, settings: settings, play: func(r *run) error {
 		return r.underLedger(withArchival(r.ledgerOf(100), 3*time.Minute), func(t *traffic) error {
-			if err := setReplicas(r, 5); err != nil {
+			if err := r.setReplicas(5); err != nil {
 				return err
 			}
-			err := underDoubleFaults(r, 1, func(f doubleFault, began time.Duration, left []*local.Node) error {
+			err := r.underDoubleFaults(1, func(f doubleFault, began time.Duration, left []*local.Node) error {
 				err := errors.Join(r.awaitWrites(left...), sleep(r.ctx, 3*time.Second))
 				r.measure("%s: %s", f.name, t.since(began))
 				return err
 			})
-			return errors.Join(err, setReplicas(r, 3))
+			return errors.Join(err, r.setReplicas(3))
 		})
 	}}
 }

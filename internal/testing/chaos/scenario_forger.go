@@ -31,7 +31,7 @@ var othersValue = regexp.MustCompile(`v\d+x\d+ `)
 func forgerScript() Script {
 	const duration = time.Minute
 	return Script{nodes: 3, secure: true, settings: StormSettings, demands: stormDemands(duration), play: func(r *run) error {
-		in, err := newIntruder(r)
+		in, err := r.newIntruder()
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func gatherersScript() Script {
 					}
 				},
 			} {
-				nodes, err := byFallingID(r)
+				nodes, err := r.byFallingID()
 				if err != nil {
 					return err
 				}
@@ -44,7 +44,7 @@ func gatherersScript() Script {
 }
 
 // byFallingID returns the nodes once all are live.
-func byFallingID(r *run) (nodes []*local.Node, err error) {
+func (r *run) byFallingID() (nodes []*local.Node, err error) {
 	type member struct {
 		ID   uint64
 		Addr string

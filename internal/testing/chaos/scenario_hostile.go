@@ -75,7 +75,7 @@ func hostileScript() Script {
 		resident, value := r.watchMemory(), make([]byte, 1<<20)
 		_, failed := r.goClients[0].Client.Put(r.ctx, []byte(largeKey(0)), value)
 		judge := func(name string, stop func()) {
-			err := othersAreServed(r, value[:400<<10])
+			err := r.othersAreServed(value[:400<<10])
 			stop()
 			most := resident()
 			r.measure("%s: the node took %d MiB at most", name, most>>20)
@@ -84,7 +84,7 @@ func hostileScript() Script {
 		for _, a := range attacks {
 			judge(a.name, r.attack(a, plainDialer(r.endpoints[0])))
 		}
-		multiplyCompares(r)
+		r.multiplyCompares()
 		judge("transactions that multiply a compare", func() {})
 		return failed
 	}}
@@ -108,7 +108,7 @@ func (r *run) attack(a attack, dial dialer) (stop func()) {
 }
 
 // multiplyCompares sends transactions whose one large compare lies on the way to each of 128 outcomes.
-func multiplyCompares(r *run) {
+func (r *run) multiplyCompares() {
 	const key = "large/compared"
 	var branches []clientv3.Op
 	for range 7 {
@@ -121,7 +121,7 @@ func multiplyCompares(r *run) {
 }
 
 // othersAreServed lets each client try for a few seconds, as it would by itself.
-func othersAreServed(r *run, value []byte) error {
+func (r *run) othersAreServed(value []byte) error {
 	const key = "large/other"
 	return errors.Join(
 		await(r.ctx, 10*time.Second, func(ctx context.Context) error { return failure(r.goClients[0].Client.Put(ctx, []byte(key), value)) }),

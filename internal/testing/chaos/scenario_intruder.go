@@ -36,9 +36,9 @@ type intruder struct {
 	victim *local.Node
 }
 
-func newIntruder(r *run) (_ *intruder, err error) {
+func (r *run) newIntruder() (_ *intruder, err error) {
 	in := &intruder{run: r, near: strings.TrimSuffix(r.prefix, "/") + "./"}
-	if in.secure, err = issue(r, certs.Grant{Role: certs.Client, Name: "intruder", Prefixes: [][]byte{[]byte(in.near), []byte("large/")}}); err != nil {
+	if in.secure, err = r.issue(certs.Grant{Role: certs.Client, Name: "intruder", Prefixes: [][]byte{[]byte(in.near), []byte("large/")}}); err != nil {
 		return nil, err
 	}
 	for _, addr := range r.endpoints {
@@ -62,7 +62,7 @@ type intrusion struct {
 func intruderScript() Script {
 	settings := override(StormSettings, []string{fmt.Sprintf("node.memory=%dMiB", overloadMemory>>20)})
 	return Script{nodes: 3, secure: true, settings: settings, demands: stormDemands(time.Minute), play: func(r *run) (failed error) {
-		in, errIntruder := newIntruder(r)
+		in, errIntruder := r.newIntruder()
 		deck, err := deckOf("kill", "pause", "partition", "kill-all", "wipe")
 		if err := errors.Join(errIntruder, err); err != nil {
 			return err

@@ -107,7 +107,7 @@ func keptScript() Script {
 		r.startWorkload()
 		victim, away := r.cluster.Node(0), r.cluster.Node(1)
 		for range newerOnes {
-			if err := errors.Join(r.fill(200, 4000, new(atomic.Int64)), r.awaitWhole(), loseTables(r, victim), r.awaitWhole()); err != nil {
+			if err := errors.Join(r.fill(200, 4000, new(atomic.Int64)), r.awaitWhole(), r.loseTables(victim), r.awaitWhole()); err != nil {
 				return err
 			}
 		}
@@ -134,7 +134,7 @@ func keptScript() Script {
 }
 
 // loseTables restarts a node without its engine's files, and waits until it has set its store aside.
-func loseTables(r *run, n *local.Node) error {
+func (r *run) loseTables(n *local.Node) error {
 	r.kill(n)
 	r.note("delete the engine's files of %v", n)
 	before := setAside(n)

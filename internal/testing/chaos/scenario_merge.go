@@ -57,14 +57,14 @@ func foldScript(full, oneDown bool) Script {
 		if !oneDown {
 			return nil
 		}
-		return returnUnderReads(r, 2, n, before.TS)
+		return r.returnUnderReads(2, n, before.TS)
 	}}
 }
 
 // returnUnderReads starts a node that missed the merging of n bulk ranges, and
 // until it has caught up asks it for their keys as they were at the timestamp
 // full, and as they are now.
-func returnUnderReads(r *run, node, n int, full int64) error {
+func (r *run) returnUnderReads(node, n int, full int64) error {
 	reading, stop := context.WithCancel(r.ctx)
 	var readers sync.WaitGroup
 	defer readers.Wait()

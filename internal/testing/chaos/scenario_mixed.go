@@ -46,7 +46,7 @@ func keptDifferenceScript(wrong bool) Script {
 		}
 		err := inOrder(
 			func() error { return upgrade(nodes[0]) },
-			func() error { return tellWhileCutOff(r, operator, key, nodes[0], nodes[1]) },
+			func() error { return r.tellWhileCutOff(operator, key, nodes[0], nodes[1]) },
 			func() error {
 				if wrong { // the leader's own check finds that
 					return errors.Join(await(r.ctx, settleLimit, answers), expect(r.total(nodes, divergedCount) == 1, "it was not outvoted"))
@@ -64,7 +64,7 @@ func keptDifferenceScript(wrong bool) Script {
 }
 
 // tellWhileCutOff makes a node the leader of a key's range, and returns once another has taken over and the network is whole.
-func tellWhileCutOff(r *run, operator *admin.Client, key []byte, n, other *local.Node) error {
+func (r *run) tellWhileCutOff(operator *admin.Client, key []byte, n, other *local.Node) error {
 	kv := r.goClients[0]
 	var rg client.Range
 	storeOf := func(n *local.Node) uint64 {

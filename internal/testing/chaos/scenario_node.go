@@ -44,13 +44,13 @@ func sleepersScript() Script {
 			nodes := r.cluster.Nodes()
 			return inOrder(
 				func() error {
-					return loseLeaders(r, t, nodes[0], "killed", func() error { r.kill(nodes[0]); return nil })
+					return r.loseLeaders(t, nodes[0], "killed", func() error { r.kill(nodes[0]); return nil })
 				},
-				func() error { return comeBack(r, t, nodes[0], func() error { return r.start(nodes[0]) }) },
+				func() error { return r.comeBack(t, nodes[0], func() error { return r.start(nodes[0]) }) },
 				func() error {
-					return loseLeaders(r, t, nodes[1], "frozen", func() error { nodes[1].Pause(); return nil })
+					return r.loseLeaders(t, nodes[1], "frozen", func() error { nodes[1].Pause(); return nil })
 				},
-				func() error { return comeBack(r, t, nodes[1], func() error { nodes[1].Resume(); return nil }) },
+				func() error { return r.comeBack(t, nodes[1], func() error { nodes[1].Resume(); return nil }) },
 			)
 		})
 	}}
@@ -58,7 +58,7 @@ func sleepersScript() Script {
 
 // loseLeaders harms a node of a balanced cluster. The others must take over its
 // ranges, with about one election each.
-func loseLeaders(r *run, t *traffic, victim *local.Node, how string, harm func() error) error {
+func (r *run) loseLeaders(t *traffic, victim *local.Node, how string, harm func() error) error {
 	if err := errors.Join(r.awaitBalance(), sleep(r.ctx, 10*time.Second)); err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func loseLeaders(r *run, t *traffic, victim *local.Node, how string, harm func()
 }
 
 // comeBack undoes the harm. The node may be handed leaders, but must not make the others hold elections.
-func comeBack(r *run, t *traffic, victim *local.Node, mend func() error) error {
+func (r *run) comeBack(t *traffic, victim *local.Node, mend func() error) error {
 	rest := others(r.cluster.Nodes(), victim)
 	won, began, ranges := r.growth(rest, elections), r.now(), r.total(rest, leadersGauge)
 	doubts := r.growth(rest, failovers)
@@ -93,8 +93,8 @@ func oneWayScript() Script {
 		return r.underLedger(r.ledgerOf(100), func(t *traffic) error {
 			cut := func(victim *local.Node, how string, hit func(from, to int) bool) error {
 				return errors.Join(
-					loseLeaders(r, t, victim, how, func() error { r.setLinks(link{cut: true}, hit); return nil }),
-					comeBack(r, t, victim, func() error { r.network.set(nil); return nil }))
+					r.loseLeaders(t, victim, how, func() error { r.setLinks(link{cut: true}, hit); return nil }),
+					r.comeBack(t, victim, func() error { r.network.set(nil); return nil }))
 			}
 			return errors.Join(
 				cut(r.cluster.Node(0), "cannot send", func(from, _ int) bool { return from == 0 }),
@@ -126,7 +126,7 @@ func zoneScript() Script {
 			for _, outage := range []time.Duration{3 * time.Second, 8 * time.Second, 14 * time.Second} {
 				began := r.now()
 				r.setLinks(link{cut: true}, across(away))
-				during, unasked := mostUnavailable(r, rest, outage)
+				during, unasked := r.mostUnavailable(rest, outage)
 				caught := 0
 				err = errors.Join(err, unasked, r.everyRange(func(rg placed) error {
 					if len(rg.Replicas) == 4 && inside(rg) == 2 {
@@ -135,7 +135,7 @@ func zoneScript() Script {
 					return nil
 				})(r.ctx))
 				r.network.set(nil)
-				after, unasked := mostUnavailable(r, rest, 10*time.Second)
+				after, unasked := r.mostUnavailable(rest, 10*time.Second)
 				r.measure("a zone was away for %v and caught %d ranges moving: the others called at most %d unavailable meanwhile, and %d as it healed; %s",
 					outage, caught, during, after, t.since(began))
 				err = errors.Join(err, unasked, expect(max(during, after) <= caught, "ranges with a majority were called unavailable"), r.awaitWhole())
@@ -146,7 +146,7 @@ func zoneScript() Script {
 }
 
 // mostUnavailable asks each of some nodes for the status, again and again for a while.
-func mostUnavailable(r *run, nodes []*local.Node, vigil time.Duration) (int, error) {
+func (r *run) mostUnavailable(nodes []*local.Node, vigil time.Duration) (int, error) {
 	watching, stop := context.WithTimeout(r.ctx, vigil)
 	defer stop()
 	most := make([]int, len(nodes))

@@ -76,10 +76,10 @@ func (o outage) restart() error {
 	o.kill(o.c)
 	return inOrder(
 		func() error { return o.commits(o.a, o.b) },
-		func() error { o.kill(o.a); return timeReturn(o.run, "two of three", o.ranges, o.a) },
+		func() error { o.kill(o.a); return o.timeReturn("two of three", o.ranges, o.a) },
 		func() error { return o.commits(o.a, o.b) },
 		func() error { o.kill(o.a, o.b); return o.reboot(o.a, o.b, o.c) },
-		func() error { return timeReturn(o.run, "the rebooted cluster", o.ranges, o.a, o.b, o.c) },
+		func() error { return o.timeReturn("the rebooted cluster", o.ranges, o.a, o.b, o.c) },
 	)
 }
 
@@ -97,8 +97,8 @@ func forgetfulMajority(wiped, rebooted bool) func(outage) error {
 			func() error { return o.writeAll(o.ranges) },
 			func() error { return o.commits(o.a, o.b) },
 			func() error { return o.forget(o.a, o.b, backup, wiped, rebooted) },
-			func() error { return expectRefusal(o.run, o.ranges, o.vigil, o.etcd[0], o.etcd[2], o.goClients[0]) },
-			func() error { return timeReturn(o.run, "the healed cluster", o.ranges, o.b) },
+			func() error { return o.expectRefusal(o.ranges, o.vigil, o.etcd[0], o.etcd[2], o.goClients[0]) },
+			func() error { return o.timeReturn("the healed cluster", o.ranges, o.b) },
 		)
 	}
 }
@@ -110,21 +110,19 @@ func (o outage) undecided() error {
 	return inOrder(
 		func() error { return o.commits(o.b, o.c) },
 		func() error { o.kill(o.b); return errors.Join(o.reboot(o.b), o.start(o.b)) },
-		func() error {
-			return expectRefusal(o.run, o.ranges, 10*time.Second, o.etcd[1], o.etcd[2], o.goClients[0])
-		},
-		func() error { return await(o.ctx, settleLimit, namesAwaited(o.run, o.b, o.a)) },
+		func() error { return o.expectRefusal(o.ranges, 10*time.Second, o.etcd[1], o.etcd[2], o.goClients[0]) },
+		func() error { return await(o.ctx, settleLimit, o.namesAwaited(o.b, o.a)) },
 		func() error {
 			err := o.seam(o.ctx, nil, "node", "remove", "--force", o.a.Addr)
 			return expect(strings.Contains(fmt.Sprint(err), "seam salvage"), "the forced removal ended with %v", err)
 		},
-		func() error { return timeReturn(o.run, "the healed cluster", o.ranges, o.a) },
+		func() error { return o.timeReturn("the healed cluster", o.ranges, o.a) },
 		func() error { return o.commits(o.b, o.c) },
 	)
 }
 
 // namesAwaited is the condition that `seam status` says for whom a node waits.
-func namesAwaited(r *run, waiter, awaited *local.Node) func(context.Context) error {
+func (r *run) namesAwaited(waiter, awaited *local.Node) func(context.Context) error {
 	return func(ctx context.Context) error {
 		var status struct {
 			Nodes []struct {
@@ -143,7 +141,7 @@ func namesAwaited(r *run, waiter, awaited *local.Node) func(context.Context) err
 }
 
 // timeReturn starts nodes, and measures how soon n bulk ranges take writes.
-func timeReturn(r *run, who string, n int, nodes ...*local.Node) error {
+func (r *run) timeReturn(who string, n int, nodes ...*local.Node) error {
 	began := r.now()
 	if err := errors.Join(r.start(nodes...), r.writeAll(n)); err != nil {
 		return fmt.Errorf("%s did not serve: %w", who, err)
@@ -154,7 +152,7 @@ func timeReturn(r *run, who string, n int, nodes ...*local.Node) error {
 
 // expectRefusal keeps trying writes and current reads of n bulk keys, and fails
 // if any is answered. Follower reads may be, and are judged with the history.
-func expectRefusal(r *run, n int, vigil time.Duration, vias ...api) error {
+func (r *run) expectRefusal(n int, vigil time.Duration, vias ...api) error {
 	watching, stop := context.WithTimeout(r.ctx, vigil)
 	defer stop()
 	var refusals atomic.Int64

@@ -26,7 +26,7 @@ func partialScript() Script {
 			return errors.Join(err, fmt.Errorf("the place has a gap, or a second full backup: %v", stretches))
 		}
 		r.kill(r.cluster.Nodes()...)
-		if err := errors.Join(r.seam(r.ctx, nil, "backup", "verify", dir), foundSuccessor(r, Script{nodes: 3, settings: settings})); err != nil {
+		if err := errors.Join(r.seam(r.ctx, nil, "backup", "verify", dir), r.foundSuccessor(Script{nodes: 3, settings: settings})); err != nil {
 			return err
 		} else if err := r.seam(r.ctx, nil, "restore", "--from", dir, "--at", fmt.Sprint(at)); err != nil {
 			return err
@@ -43,7 +43,7 @@ func partialScript() Script {
 // backUpThroughOutages returns the end of a partial manifest.
 func (b *books) backUpThroughOutages(dir string) (at int64, _ error) {
 	defer b.startPaying()()
-	defer startArchiving(b.run)()
+	defer b.startArchiving()()
 	sleep(b.ctx, 10*time.Second)
 	if err := b.seam(b.ctx, nil, "backup", "--to", dir, "--follow", "--detach"); err != nil {
 		return 0, err
@@ -56,7 +56,7 @@ func (b *books) backUpThroughOutages(dir string) (at int64, _ error) {
 		})
 	}
 	for range 2 {
-		pair, err := pairThatSparesTheFirstRange(b.run)
+		pair, err := b.pairThatSparesTheFirstRange()
 		if err != nil {
 			return 0, err
 		}
@@ -78,7 +78,7 @@ func (b *books) backUpThroughOutages(dir string) (at int64, _ error) {
 }
 
 // pairThatSparesTheFirstRange returns two nodes that are a majority of some other range.
-func pairThatSparesTheFirstRange(r *run) (pair []*local.Node, _ error) {
+func (r *run) pairThatSparesTheFirstRange() (pair []*local.Node, _ error) {
 	err := await(r.ctx, settleLimit, func(ctx context.Context) error {
 		var ranges []struct{ Replicas []string }
 		if err := r.seam(ctx, &ranges, "range", "list"); err != nil {

@@ -97,12 +97,12 @@ func growScript() Script {
 			began := r.now()
 			sleep(r.ctx, 10*time.Second)
 			r.measure("on 3 nodes: %s", t.since(began))
-			return inOrder(func() error { return grow(r, t, 9) }, func() error { return stayStill(r, t) }, func() error { return shrink(r, t, 3) })
+			return inOrder(func() error { return r.grow(t, 9) }, func() error { return r.stayStill(t) }, func() error { return r.shrink(t, 3) })
 		})
 	}}
 }
 
-func grow(r *run, t *traffic, more int) error {
+func (r *run) grow(t *traffic, more int) error {
 	began, old := r.now(), r.cluster.Nodes()
 	replicas, movedBefore := r.total(old, replicaGauge), r.total(old, snapshots)
 	err := inParallel(more, more, func(int) error {
@@ -120,7 +120,7 @@ func grow(r *run, t *traffic, more int) error {
 }
 
 // stayStill lets the last small gaps close, and then expects next to no moves.
-func stayStill(r *run, t *traffic) error {
+func (r *run) stayStill(t *traffic) error {
 	const vigil = 30 * time.Second
 	sleep(r.ctx, vigil)
 	nodes, began := r.cluster.Nodes(), r.now()
@@ -132,7 +132,7 @@ func stayStill(r *run, t *traffic) error {
 	return expect(max(moved, transferred) <= ranges/20, "the cluster flaps")
 }
 
-func shrink(r *run, t *traffic, keep int) error {
+func (r *run) shrink(t *traffic, keep int) error {
 	began, leaving := r.now(), r.cluster.Nodes()[keep:]
 	ctx, cancel := context.WithTimeout(r.ctx, rearrangeLimit)
 	defer cancel()
@@ -208,7 +208,7 @@ func scatteredScript(oneDown bool) Script {
 				r.kill(up[8])
 				up = up[:8]
 			}
-			if err := mergeStrangers(r, n); err != nil {
+			if err := r.mergeStrangers(n); err != nil {
 				return err
 			}
 			began, moves := r.now(), r.growth(up, snapshots)
@@ -227,7 +227,7 @@ func scatteredScript(oneDown bool) Script {
 }
 
 // mergeStrangers merges, by hand, some bulk ranges with neighbors on other stores.
-func mergeStrangers(r *run, n int) error {
+func (r *run) mergeStrangers(n int) error {
 	var ranges []placed
 	if err := r.seam(r.ctx, &ranges, "range", "list"); err != nil {
 		return err

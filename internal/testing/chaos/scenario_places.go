@@ -90,7 +90,7 @@ func repoint(n *local.Node, target string) error {
 
 func (p *places) storm(rounds int) error {
 	defer p.startPaying()()
-	defer startArchiving(p.run)()
+	defer p.startArchiving()()
 	dir := filepath.Join(p.shared, "place")
 	folder := place{mountedPlace, dir, func() []string { found, _ := filepath.Glob(filepath.Join(dir, "*")); return found }, os.Remove}
 	bucket := place{p.s3.Place("place"), p.s3.Place("place"), p.s3.Files, p.s3.Lose}
@@ -180,8 +180,8 @@ func (p *places) restoreAndCompare(at place, confirmed int64) error {
 		return err
 	}
 	defer via.Close()
-	got, errGot := scanAll(&run{ctx: p.ctx, goClients: []*goAPI{via}})
-	want, errWant := scanAll(p.run, client.AtConfirmed(restored.Timestamp))
+	got, errGot := (&run{ctx: p.ctx, goClients: []*goAPI{via}}).scanAll()
+	want, errWant := p.scanAll(client.AtConfirmed(restored.Timestamp))
 	if err := errors.Join(errGot, errWant, expect(restored.Timestamp >= confirmed, "the restore is of %d", restored.Timestamp),
 		expect(slices.EqualFunc(got, want, sameItem), "the restore of %d has %d keys, which are not the %d of a scan then", restored.Timestamp, len(got), len(want))); err != nil {
 		return err

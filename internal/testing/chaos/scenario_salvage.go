@@ -28,11 +28,11 @@ var (
 	oldDisks  = []string{"minority", "none", "unrecorded"}
 
 	deadAndRebooted = disaster{nodes: 3, strike: func(r *run, a, b, c *local.Node) error {
-		outrunAndDie(r, c, a, b)
+		r.outrunAndDie(c, a, b)
 		return errors.Join(r.reboot(b), r.start(b))
 	}}
 	twoOfFive = disaster{nodes: 5, lossy: lostDisks, strike: func(r *run, a, b, c *local.Node) error {
-		outrunAndDie(r, c, a, b)
+		r.outrunAndDie(c, a, b)
 		return nil
 	}}
 	twoOfThree = disaster{nodes: 3, lossy: lostDisks, after: (*run).meetOriginals, strike: func(r *run, a, b, _ *local.Node) error {
@@ -40,8 +40,8 @@ var (
 		return nil
 	}}
 	cutOffInMerges = disaster{nodes: 3, lossy: lostDisks, byLane: true, strike: func(r *run, a, b, c *local.Node) error {
-		err := untilLanesMerge(r)
-		outrunAndDie(r, c, a, b)
+		err := r.untilLanesMerge()
+		r.outrunAndDie(c, a, b)
 		return err
 	}}
 	threeOfFive = disaster{nodes: 5, lossy: lostDisks, strike: func(r *run, a, b, c *local.Node) error {
@@ -50,25 +50,25 @@ var (
 	}}
 	slowSurvivor = disaster{nodes: 3, lossy: lostDisks, strike: func(r *run, a, b, c *local.Node) error {
 		r.kill(c)
-		outrunAndDie(r, c, a, b)
+		r.outrunAndDie(c, a, b)
 		return errors.Join(setSkew(c, -time.Hour), r.start(c))
 	}}
 	deadAndOldDisk = disaster{nodes: 5, lossy: oldDisks, strike: func(r *run, a, b, c *local.Node) error {
 		copied, err := r.backUp(b)
-		outrunAndDie(r, c, a, b)
+		r.outrunAndDie(c, a, b)
 		return errors.Join(err, b.Restore(copied), r.reboot(b), r.start(b))
 	}}
 	twoOldDisks = disaster{nodes: 5, lossy: oldDisks, strike: func(r *run, a, b, c *local.Node) error {
 		copyOfA, errA := r.backUp(a)
 		copyOfB, errB := r.backUp(b)
-		outrunAndDie(r, c, a, b)
+		r.outrunAndDie(c, a, b)
 		return errors.Join(errA, errB, a.Restore(copyOfA), b.Restore(copyOfB), r.start(a, b))
 	}}
 )
 
 // untilLanesMerge cuts each lane before its receipts, and has them all merge again at once over slow links. It returns when
 // the first few have. Many others then have a Commit in their logs, and a right half that has frozen with a payment's locks.
-func untilLanesMerge(r *run) error {
+func (r *run) untilLanesMerge() error {
 	const few = 3
 	if err := inParallel(paymentLanes, paymentLanes, func(lane int) error {
 		return r.goClients[0].Split(r.ctx, append(laneStart(lane), '0'))
@@ -98,7 +98,7 @@ func untilLanesMerge(r *run) error {
 }
 
 // outrunAndDie has one node fall behind, and then kills others, whose last words reach only each other.
-func outrunAndDie(r *run, lagging *local.Node, victims ...*local.Node) {
+func (r *run) outrunAndDie(lagging *local.Node, victims ...*local.Node) {
 	r.isolate(lagging)
 	sleep(r.ctx, 4*time.Second)
 	r.setLinks(link{cut: true}, func(from, to int) bool { return across([]*local.Node{lagging})(from, to) || across(victims)(from, to) })
@@ -121,7 +121,7 @@ func salvageScript(disasters ...disaster) Script {
 			}
 			report, err := b.suffer(d)
 			if err == nil {
-				err = restoreInto(r, next)
+				err = r.restoreInto(next)
 			}
 			if err != nil {
 				return err
@@ -152,7 +152,7 @@ func (b *books) suffer(d disaster) (*salvageReport, error) {
 	}
 	var trio []*local.Node
 	if err := await(b.ctx, settleLimit, func(ctx context.Context) (err error) {
-		trio, err = entangledNodes(b.run, ctx)
+		trio, err = b.entangledNodes(ctx)
 		return errors.Join(err, b.whole(ctx))
 	}); err != nil {
 		return nil, err
@@ -166,11 +166,11 @@ func (b *books) suffer(d disaster) (*salvageReport, error) {
 	if err := errors.Join(d.strike(b.run, trio[0], trio[1], trio[2]), sleep(b.ctx, 2*time.Second)); err != nil {
 		return nil, err
 	}
-	return salvage(b.run)
+	return b.salvage()
 }
 
 // entangledNodes returns three that share several ranges, while several others have only one of them if the cluster allows.
-func entangledNodes(r *run, ctx context.Context) ([]*local.Node, error) {
+func (r *run) entangledNodes(ctx context.Context) ([]*local.Node, error) {
 	ranges, err := r.goClients[0].Ranges(ctx, []byte(paymentsStart), nil)
 	for _, rg := range ranges {
 		var on []*local.Node

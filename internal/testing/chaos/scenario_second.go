@@ -18,12 +18,12 @@ var secondFailures = []struct {
 }{
 	{"a clean reboot after a death", func(r *run, a, b *local.Node) error {
 		r.kill(a)
-		return inOrder(func() error { return r.stop(b) }, func() error { return powerOn(r, b) })
+		return inOrder(func() error { return r.stop(b) }, func() error { return r.powerOn(b) })
 	}},
 	{"a death during a clean reboot", func(r *run, a, b *local.Node) error {
 		err := r.stop(b)
 		r.kill(a)
-		return errors.Join(err, powerOn(r, b))
+		return errors.Join(err, r.powerOn(b))
 	}},
 	{"a power cut during a refill", func(r *run, a, b *local.Node) error {
 		err := r.insistOn("config", "set", "snapshot.rate=128KiB", "node.dead-after=2s")
@@ -34,7 +34,7 @@ var secondFailures = []struct {
 		err = errors.Join(err, await(r.ctx, rearrangeLimit, dropped), sleep(r.ctx, time.Second)) // for the entry that follows the drop
 		early := r.metrics(others(r.cluster.Nodes(), a), "seam_voters_dropped_early_total")
 		r.kill(b)
-		return errors.Join(err, expect(slices.Max(early) > 0, "no voter was dropped early"), powerOn(r, b))
+		return errors.Join(err, expect(slices.Max(early) > 0, "no voter was dropped early"), r.powerOn(b))
 	}},
 }
 
@@ -45,10 +45,10 @@ func (r *run) stop(n *local.Node) error {
 	return n.Stop(ctx)
 }
 
-func powerOn(r *run, n *local.Node) error { return errors.Join(r.reboot(n), r.start(n)) }
+func (r *run) powerOn(n *local.Node) error { return errors.Join(r.reboot(n), r.start(n)) }
 
 // addBallast makes some ranges that are large enough to heed snapshot.rate, and do not compress. The checker does not look at them.
-func addBallast(r *run, ranges int) error {
+func (r *run) addBallast(ranges int) error {
 	const keys = 6
 	return inParallel(ranges*keys, 1, func(i int) error {
 		key, value := fmt.Appendf(nil, "ballast/%03d", i), make([]byte, 256<<10)
@@ -68,7 +68,7 @@ func secondFailureScript() Script {
 	settings := []string{neverMerge, "history.keep=" + historyKeep.String()}
 	return Script{nodes: 4, settings: settings, demands: workloadDemands(1), play: func(r *run) error {
 		s, rng := strike{run: r}, r.random(0)
-		if err := errors.Join(addBallast(r, 10), s.demandSplits(), r.awaitBalance()); err != nil {
+		if err := errors.Join(r.addBallast(10), s.demandSplits(), r.awaitBalance()); err != nil {
 			return err
 		}
 		r.startWorkload()

@@ -47,7 +47,7 @@ func standbyScript(placeLost bool) Script {
 			return err
 		}
 		s.moveToStandby()
-		got, err := scanAll(r)
+		got, err := r.scanAll()
 		if err != nil || !slices.EqualFunc(got, want, sameItem) {
 			return errors.Join(err, fmt.Errorf("the standby was opened at %d with %d keys, which are not the %d of a scan then", at, len(got), len(want)))
 		}
@@ -62,7 +62,7 @@ func standbyScript(placeLost bool) Script {
 
 // followAndOpen returns the standby's time, and what the first cluster had then.
 func (s standbyStory) followAndOpen(placeLost bool) (at int64, items []client.Item, _ error) {
-	stopPaying, stopArchiving := sync.OnceFunc(s.startPaying()), sync.OnceFunc(startArchiving(s.run))
+	stopPaying, stopArchiving := sync.OnceFunc(s.startPaying()), sync.OnceFunc(s.startArchiving())
 	defer stopPaying()
 	defer stopArchiving()
 	sleep(s.ctx, 2*time.Second)
@@ -96,7 +96,7 @@ func (s standbyStory) followAndOpen(placeLost bool) (at int64, items []client.It
 	}
 	var opened standbyStatus
 	began := time.Now()
-	if err := seamRoughly(s.standby, &opened, s.killStandbyNode, open...); err != nil {
+	if err := s.standby.seamRoughly(&opened, s.killStandbyNode, open...); err != nil {
 		return 0, nil, err
 	}
 	s.measure("the standby was opened in %v, with a node killed and after two runs that were", rounded(time.Since(began)))
@@ -105,7 +105,7 @@ func (s standbyStory) followAndOpen(placeLost bool) (at int64, items []client.It
 	}
 	stopPaying()
 	stopArchiving()
-	items, err := scanAll(s.run, client.AtConfirmed(opened.Timestamp))
+	items, err := s.scanAll(client.AtConfirmed(opened.Timestamp))
 	s.kill(s.cluster.Nodes()...)
 	return opened.Timestamp, items, errors.Join(err, expect(opened.Timestamp >= last.Timestamp, "the standby was opened at %d, and its place had %d", opened.Timestamp, last.Timestamp))
 }
@@ -170,7 +170,7 @@ func (s standbyStory) strike(turn int, stopFollowing *func()) error {
 		s.note("write a full backup, and prune")
 		return s.renewPlace()
 	case 2:
-		return strikeOwner(s.run, 0)
+		return s.strikeOwner(0)
 	case 3:
 		s.note("with no command running, delete the standby's marks, write a full backup, and prune")
 		(*stopFollowing)()

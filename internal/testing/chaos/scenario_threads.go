@@ -81,8 +81,8 @@ func threadsFor(a aim, duration time.Duration, afterFaults func(*run) error) Scr
 	return Script{nodes: 4, direct: true, settings: StormSettings, demands: demands, build: buildDelayed, env: a.env, play: func(r *run) error {
 		r.startWorkload()
 		r.startReshaping()
-		startCrowd(r)
-		stopDraining := startDraining(r)
+		r.startCrowd()
+		stopDraining := r.startDraining()
 		err := r.dealNamed([]string{"kill", "pause"}, duration)
 		if err := errors.Join(err, afterFaults(r), stopDraining()); err != nil {
 			return err
@@ -118,7 +118,7 @@ func buildDelayed(ctx context.Context, dir string) (string, error) {
 
 // startCrowd adds clients that all use one account in each lane, so that a thread that is
 // held over a key is likely to be overtaken by another. Each reads back what it writes.
-func startCrowd(r *run) {
+func (r *run) startCrowd() {
 	const clients = 24
 	for i := range clients {
 		w := &worker{r.workload, r.random(uint64(500 + i)), 500 + i, r.anyAPI(i)}
@@ -137,7 +137,7 @@ func startCrowd(r *run) {
 
 // startDraining drains one node after another, so that replicas are removed under their readers.
 // A command may fail while nodes do. The function that it returns ends every drain.
-func startDraining(r *run) (stop func() error) {
+func (r *run) startDraining() (stop func() error) {
 	ctx, cancel := context.WithCancel(r.playing)
 	nodes, done := r.cluster.Nodes(), make(chan struct{})
 	go func() {

@@ -125,23 +125,23 @@ func deadCoordinatorsScript(full bool) Script {
 	rounds := sized(full, 30, 2)
 	return Script{nodes: 3, direct: true, settings: []string{neverMerge}, play: func(r *run) error {
 		w := (&workload{run: r}).transactor(0, r.goClients[0])
-		if err := spreadLanes(r); err != nil {
+		if err := r.spreadLanes(); err != nil {
 			return err
 		}
 		var longest time.Duration
-		for writes := range mostWrites(r) + 1 {
+		for writes := range r.mostWrites() + 1 {
 			var waits []time.Duration
 			for range rounds {
 				op := w.transfer()
 				op.RequestID, op.Then = "", append(op.Then, w.newReceipt())
-				coordinateAndDie(r, op, writes)
-				waits = append(waits, useKeys(r, op, w))
+				r.coordinateAndDie(op, writes)
+				waits = append(waits, r.useKeys(op, w))
 			}
 			slices.Sort(waits)
 			r.note("after %d writes to its sockets: the others waited %v at the median, and %v at most", writes, rounded(waits[rounds/2]), rounded(waits[rounds-1]))
 			longest = max(longest, waits[rounds-1])
 		}
-		r.measure("%d dead coordinators held others up for %v at most (limit 500ms)", rounds*(mostWrites(r)+1), rounded(longest))
+		r.measure("%d dead coordinators held others up for %v at most (limit 500ms)", rounds*(r.mostWrites()+1), rounded(longest))
 		return nil
 	}}
 }
@@ -153,16 +153,16 @@ func heldScanScript() Script {
 		w, c := (&workload{run: r}).transactor(0, r.goClients[0]), r.goClients[0]
 		homeLeader, scanned := r.cluster.Node(0), r.cluster.Node(1)
 		home, held, beside := r.laneKey(0, "held", 0), r.laneKey(1, "held", 0), r.laneKey(2, "held", 0)
-		if err := spreadLanes(r); err != nil {
+		if err := r.spreadLanes(); err != nil {
 			return err
 		}
 		met := 0
-		for round := range 3 * (mostWrites(r) + 1) {
-			if err := errors.Join(handTo(r, homeLeader, home), handTo(r, scanned, held), handTo(r, scanned, beside)); err != nil {
+		for round := range 3 * (r.mostWrites() + 1) {
+			if err := errors.Join(r.handTo(homeLeader, home), r.handTo(scanned, held), r.handTo(scanned, beside)); err != nil {
 				return err
 			}
 			puts := []checker.Leg{{Kind: checker.Put, Key: home, Value: r.newLabel(0)}, {Kind: checker.Put, Key: held, Value: r.newLabel(0)}, w.newReceipt()}
-			sent := coordinateAndDie(r, checker.Op{Kind: checker.Txn, Then: puts}, round%(mostWrites(r)+1))
+			sent := r.coordinateAndDie(checker.Op{Kind: checker.Txn, Then: puts}, round%(r.mostWrites()+1))
 			seen := r.do(r.ctx, c, requestTimeout, checker.Op{Client: 1, Kind: checker.Get, Key: home})
 			if sent.Outcome == checker.OK || len(seen.Rows) == 0 || seen.Rows[0].Value != puts[0].Value {
 				continue
@@ -178,7 +178,7 @@ func heldScanScript() Script {
 }
 
 // spreadLanes gives each lane a range, and each node a third of them to lead.
-func spreadLanes(r *run) error {
+func (r *run) spreadLanes() error {
 	c := r.goClients[0]
 	return inParallel(lanes, 1, func(lane int) error {
 		key := []byte(r.laneKey(lane, "", 0))
@@ -197,13 +197,13 @@ func spreadLanes(r *run) error {
 
 // useKeys reads each key of a transaction and adds to each of its counters, all at once, and
 // returns the longest that took.
-func useKeys(r *run, of checker.Op, w *worker) time.Duration {
+func (r *run) useKeys(of checker.Op, w *worker) time.Duration {
 	began := r.now()
 	var all sync.WaitGroup
 	for i, l := range of.Then {
 		ops := []checker.Op{{Kind: checker.Get, Key: l.Key}}
 		if l.Kind == checker.Add {
-			ops = append(ops, checker.Op{Kind: checker.Add, Key: l.Key, Delta: w.Int64N(largestAmount(r))})
+			ops = append(ops, checker.Op{Kind: checker.Add, Key: l.Key, Delta: w.Int64N(r.largestAmount())})
 		}
 		for _, op := range ops {
 			op.Client, op.Required = i, true

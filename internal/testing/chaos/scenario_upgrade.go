@@ -49,14 +49,14 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.awaitWhole(), sleep(r.ctx, 2*time.Second))
 		}
 	}
-	refused := func() error { return errors.Join(tryNewGuards(r, client.ErrRefused), refusesToEncrypt(r)) }
+	refused := func() error { return errors.Join(r.tryNewGuards(client.ErrRefused), r.refusesToEncrypt()) }
 	return inOrder(
 		func() error { return sleep(r.ctx, 3*time.Second) },
 		refused, replace(nodes[0], later), refused, replace(nodes[0], earlier),
 		replace(nodes[0], later), replace(nodes[1], later), refused,
 		func() error { harm(nodes[2]); return nil },
 		replace(nodes[2], later), replace(nodes[3], later),
-		func() error { return expectVersion(r, version.Newest-1) }, refused,
+		func() error { return r.expectVersion(version.Newest - 1) }, refused,
 		replace(nodes[0], earlier),
 		func() error {
 			err := r.seam(r.ctx, nil, "upgrade")
@@ -68,15 +68,15 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			defer func() { r.measure("seam upgrade took %v", rounded(r.now()-began)) }()
 			return r.seam(r.ctx, nil, "upgrade")
 		},
-		func() error { return expectVersion(r, version.Newest) },
-		func() error { return tryNewGuards(r, client.ErrConditionFailed) },
-		func() error { return errors.Join(nodes[1].Stop(r.ctx), expectTooOld(r, nodes[1], earlier)) },
+		func() error { return r.expectVersion(version.Newest) },
+		func() error { return r.tryNewGuards(client.ErrConditionFailed) },
+		func() error { return errors.Join(nodes[1].Stop(r.ctx), r.expectTooOld(nodes[1], earlier)) },
 		replace(nodes[1], later),
 	)
 }
 
 // tryNewGuards sends what only the new guards forbid. The previous release must not take it for a request that has none.
-func tryNewGuards(r *run, want error) error {
+func (r *run) tryNewGuards(want error) error {
 	c, key := r.goClients[0], []byte("~guarded")
 	for name, txn := range map[string]*client.Txn{
 		"a ceiling":      client.NewTxn().Add(key, 1, client.Ceiling(0)),
@@ -96,7 +96,7 @@ func tryNewGuards(r *run, want error) error {
 }
 
 // expectVersion requires it of every node, and a cluster that takes a write.
-func expectVersion(r *run, want version.Version) error {
+func (r *run) expectVersion(want version.Version) error {
 	return await(r.ctx, settleLimit, func(ctx context.Context) error {
 		err := r.seam(ctx, nil, "put", "~upgrade", strings.Repeat("seam", 100))
 		for _, n := range r.cluster.Nodes() {
@@ -107,7 +107,7 @@ func expectVersion(r *run, want version.Version) error {
 	})
 }
 
-func expectTooOld(r *run, n *local.Node, program string) error {
+func (r *run) expectTooOld(n *local.Node, program string) error {
 	ctx, cancel := context.WithTimeout(r.ctx, settleLimit)
 	defer cancel()
 	err := command(ctx, program, n.Command().Args[1:]...)

@@ -21,7 +21,7 @@ func TestRangesStayAvailableBesideSlowScansAmongLargeWrites(t *testing.T) {
 	script := intruderScript()
 	script.demands = checker.Demands{}
 	script.play = func(r *run) error {
-		in, err := newIntruder(r)
+		in, err := r.newIntruder()
 		if err != nil {
 			return err
 		}

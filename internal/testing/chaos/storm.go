@@ -49,10 +49,10 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 		r.brief = duration == 0
 		r.startWorkload()
 		r.startReshaping()
-		untruth := checkStatus(r)
+		untruth := r.checkStatus()
 		err := r.deal(deck, duration)
-		if err == nil && r.brief && lacksOnlySubsumption(r, demands) {
-			err = dealAgain(r, deck, demands)
+		if err == nil && r.brief && r.lacksOnlySubsumption(demands) {
+			err = r.dealAgain(deck, demands)
 		}
 		return errors.Join(err, untruth())
 	}}, nil
@@ -60,7 +60,7 @@ func Storm(nodes int, duration time.Duration, faultNames []string) (Script, erro
 
 // lacksOnlySubsumption reports whether a storm has met all its demands but that one. So does
 // a round that ends before balancing has given its victims any replicas.
-func lacksOnlySubsumption(r *run, demands checker.Demands) bool {
+func (r *run) lacksOnlySubsumption(demands checker.Demands) bool {
 	lacking := maps.Clone(demands.Successes)
 	for _, op := range r.since(0) {
 		if op.Outcome == checker.OK {
@@ -88,7 +88,7 @@ func lacksOnlySubsumption(r *run, demands checker.Demands) bool {
 }
 
 // dealAgain plays a second round once the cluster has got over the first, and doubles the other demands.
-func dealAgain(r *run, deck []fault, demands checker.Demands) error {
+func (r *run) dealAgain(deck []fault, demands checker.Demands) error {
 	r.note("no replica has been subsumed, so the faults are dealt again")
 	double(demands.Successes)
 	double(demands.Counters)
@@ -135,7 +135,7 @@ func Watch(endpoints, metrics []string, duration time.Duration) Script {
 		r.startWorkload()
 		r.startReshaping()
 		r.note("recording for %v under %s", duration, r.prefix)
-		untruth := checkStatus(r)
+		untruth := r.checkStatus()
 		return errors.Join(sleep(r.ctx, duration), untruth())
 	}}
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // largestAmount is smaller where add locks are forced, since no add above 2^37 takes one.
-func largestAmount(r *run) int64 {
+func (r *run) largestAmount() int64 {
 	if r.spreads {
 		return 1 << 36
 	}
@@ -34,7 +34,7 @@ func largestAmount(r *run) int64 {
 }
 
 // overdraft is every debit's floor. A balance reaches it often.
-func overdraft(r *run) int64 { return -2 * largestAmount(r) }
+func (r *run) overdraft() int64 { return -2 * r.largestAmount() }
 
 // startTransactions starts callers that together send so many requests a second, and those that
 // die. There are callersEach for every client.
@@ -54,11 +54,11 @@ func (w *workload) startTransactions(callersEach, rate int) {
 	coordinator, caller := w.transactor(len(vias), nil), w.transactor(len(vias)+1, nil)
 	w.repeat(deathPace, func() {
 		op := coordinator.doomedTransaction()
-		coordinator.followUp(op, coordinateAndDie(w.run, op, coordinator.IntN(mostWrites(w.run)+1)))
+		coordinator.followUp(op, w.coordinateAndDie(op, coordinator.IntN(w.mostWrites()+1)))
 	})
 	w.repeat(deathPace, func() {
 		op := caller.doomedTransaction()
-		caller.followUp(op, sendAndDie(w.run, op, time.Duration(caller.Int64N(int64(10*time.Millisecond)))))
+		caller.followUp(op, w.sendAndDie(op, time.Duration(caller.Int64N(int64(10*time.Millisecond)))))
 	})
 }
 
@@ -83,7 +83,7 @@ func (w *worker) transact() {
 	case n < 40 && native:
 		w.repeatUnanswered()
 	case n < 44 && native:
-		w.sendNamed(checker.Op{Kind: checker.Add, Key: w.balance(), Delta: w.Int64N(largestAmount(w.run)) - largestAmount(w.run)/2, RequestID: w.newID()})
+		w.sendNamed(checker.Op{Kind: checker.Add, Key: w.balance(), Delta: w.Int64N(w.largestAmount()) - w.largestAmount()/2, RequestID: w.newID()})
 	case n < 56:
 		w.learn(w.send(w.exchange()))
 	case n < 64:
@@ -152,8 +152,8 @@ func (w *worker) transfer() checker.Op {
 	keys, op := distinct(2+w.IntN(5)/4, pick), checker.Op{Kind: checker.Txn}
 	credit := checker.Leg{Kind: checker.Add, Key: keys[0]}
 	for _, key := range keys[1:] {
-		amount := 1 + w.Int64N(largestAmount(w.run))
-		op.Then = append(op.Then, checker.Leg{Kind: checker.Add, Key: key, Delta: -amount, Floor: new(overdraft(w.run))})
+		amount := 1 + w.Int64N(w.largestAmount())
+		op.Then = append(op.Then, checker.Leg{Kind: checker.Add, Key: key, Delta: -amount, Floor: new(w.overdraft())})
 		credit.Delta += amount
 	}
 	if op.Then = append(op.Then, credit); w.IntN(8) == 0 { // which asks for it
@@ -174,7 +174,7 @@ func (w *worker) transfer() checker.Op {
 
 // transferByCompare moves money as etcd's clients do: it reads, and writes if nothing has changed.
 func (w *worker) transferByCompare() {
-	keys, amount := distinct(2, w.balance), 1+w.Int64N(largestAmount(w.run))
+	keys, amount := distinct(2, w.balance), 1+w.Int64N(w.largestAmount())
 	gets := []checker.Leg{{Kind: checker.Get, Key: keys[0]}, {Kind: checker.Get, Key: keys[1]}}
 	read := w.send(checker.Op{Kind: checker.Txn, Then: gets})
 	if read.Outcome != checker.OK {
@@ -185,7 +185,7 @@ func (w *worker) transferByCompare() {
 		op.If = append(op.If, checker.Leg{Kind: checker.Get, Key: l.Key, Expect: valueOf(l)})
 		op.Then = append(op.Then, checker.Leg{Kind: checker.Add, Key: l.Key, Delta: amount * int64(2*i-1)})
 	}
-	if payer, _ := strconv.ParseInt(op.If[0].Expect, 10, 64); payer-amount >= overdraft(w.run) {
+	if payer, _ := strconv.ParseInt(op.If[0].Expect, 10, 64); payer-amount >= w.overdraft() {
 		op.Then = append(op.Then, w.newReceipt())
 		w.send(op)
 	}

@@ -63,7 +63,7 @@ func (t *truth) compare(now time.Time, served bool, claims map[string]bool, most
 }
 
 // checkStatus runs until the script ends. What it returns gives the first untruth so far.
-func checkStatus(r *run) (verdict func() error) {
+func (r *run) checkStatus() (verdict func() error) {
 	t := new(truth)
 	r.repeat(probeEvery, func() {
 		ctx, cancel := context.WithTimeout(r.playing, probeTimeout)
@@ -119,7 +119,7 @@ func swampedScript() Script {
 			probe, cancel := context.WithTimeout(r.ctx, probeTimeout)
 			refused := status.Code(scan(probe, 0)) == codes.ResourceExhausted
 			cancel()
-			admitted := refused && admitsOverload(r)
+			admitted := refused && r.admitsOverload()
 			if refused {
 				refusals++
 			}
@@ -133,7 +133,7 @@ func swampedScript() Script {
 	}}
 }
 
-func admitsOverload(r *run) bool {
+func (r *run) admitsOverload() bool {
 	type node struct{ Overloaded bool }
 	var said struct{ Nodes []node }
 	return r.seam(r.ctx, &said, "status") == nil && slices.Contains(said.Nodes, node{true})

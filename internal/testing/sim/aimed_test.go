@@ -74,7 +74,7 @@ func runAimedStorms(t *testing.T, seeds int, withAudit bool, target func(*Cluste
 			s.faults = append(s.faults, fault{"loss of a disk", 1, loss})
 		}
 		s.keepMoving()
-		runStorm(c, s, 30*time.Second)
+		c.runStorm(s, 30*time.Second)
 	})
 }
 

@@ -212,7 +212,7 @@ func (f *follower) restore() {
 		want[string(item.Key)] = item
 	}
 	restored := New(Config{Seed: old.Seed + 1, Nodes: pick(c, 1, 3, 4), Workers: old.Workers, Settings: old.Settings, Keys: old.Keys, Transactions: old.Transactions, Pace: Calm})
-	restoreInStorm(restored, f.bucket, im.outline, want)
+	restored.restoreInStorm(f.bucket, im.outline, want)
 	if restored.Close(); restored.Err() != nil {
 		c.Failf("in the restored cluster, %w", restored.Err())
 	}

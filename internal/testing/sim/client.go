@@ -106,7 +106,7 @@ func (c *Cluster) newCall(request *seampb.Request, then func(*seampb.Response)) 
 		c.clients.nonces++
 		w.Nonce, w.Born = nonce(c.clients.nonces), c.Clock()
 		if c.config.WrongClock && c.chance(0.02) {
-			w.Born += int64(wrongBy(c))
+			w.Born += int64(c.wrongBy())
 		}
 		if c.config.Nodes == 1 && !c.watch.replicated(w.Key) {
 			c.watch.lone[w.Nonce] = true
@@ -156,7 +156,7 @@ func (c *Cluster) LearnRoutes() {
 
 // forgetDeadRoute drops the routes if that of a key names no running node, which could
 // correct it. A real client then asks the others; these do so only by a rare chance.
-func forgetDeadRoute(c *Cluster, key []byte) {
+func (c *Cluster) forgetDeadRoute(key []byte) {
 	running := func(m *seampb.Member) bool { return c.byID[m.Store].node.process != nil }
 	if route := c.clients.routes.Lookup(key); route != nil && !slices.ContainsFunc(route.Range.Members, running) {
 		c.clients.routes = directory.New()
@@ -321,7 +321,7 @@ func (call *Call) judge(response *seampb.Response, node string) error {
 	case e != nil:
 		return errors.Join(call.judgeRepeat(e), call.c.watch.checkDescriptor(e.Route.GetRange()))
 	case response.Step != nil:
-		return observeStep(call.c, call.Request.Write.Step, response.Step, node)
+		return call.c.observeStep(call.Request.Write.Step, response.Step, node)
 	case call.Request.Write.AsksAboutEffect() && response.Request.State == seampb.RequestStatus_UNKNOWN && !call.c.txns.mayLose:
 		return errors.New("no part was lost")
 	case call.read != nil:

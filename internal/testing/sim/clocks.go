@@ -38,17 +38,17 @@ func withWrongClock(config Config) Config {
 	return config
 }
 
-func wrongBy(c *Cluster) time.Duration {
+func (c *Cluster) wrongBy() time.Duration {
 	return pick[time.Duration](c, 1, -1) * pick(c, c.between(2*time.Second, time.Hour), c.between(year, 10*year))
 }
 
 // chooseWrongClock runs before the cluster is founded.
-func chooseWrongClock(c *Cluster) {
+func (c *Cluster) chooseWrongClock() {
 	c.clock = wrongClock{node: pick(c, c.Nodes...), mayBeAlone: len(c.Nodes) < placement.Replication}
 	if founder := c.Nodes[0]; c.chance(0.2) {
 		c.clock = wrongClock{node: founder, mayBeAlone: true}
 		founder.Crash(Kill)
-		founder.Skew = wrongBy(c)
+		founder.Skew = c.wrongBy()
 		founder.Start()
 	}
 	c.clock.rnd = rand.New(rand.NewPCG(c.config.Seed, 3))
@@ -82,7 +82,7 @@ func (n *Node) SetRates(wall, mono int) {
 }
 
 // mistuneClock gives the wrong clock wrong rates for half of the storms, if there are clocks enough to outvote it.
-func mistuneClock(c *Cluster) {
+func (c *Cluster) mistuneClock() {
 	if rnd := c.clock.rnd; c.config.Nodes >= placement.Replication && rnd.IntN(2) == 0 {
 		rate := []int{-50, -8, 8, 25, 100, 200}[rnd.IntN(6)]
 		both := [][2]int{{rate, rate}, {rate, rate}, {rate, 0}, {0, rate}}[rnd.IntN(4)]
@@ -94,7 +94,7 @@ func mistuneClock(c *Cluster) {
 // resetClock is for a node that is about to start.
 func (s *storm) resetClock(n *Node) {
 	if n == s.c.clock.node && n.process == nil {
-		n.Skew = pick(s.c, 0, wrongBy(s.c), wrongBy(s.c))
+		n.Skew = pick(s.c, 0, s.c.wrongBy(), s.c.wrongBy())
 		s.c.Logf("%s: its clock is off by %v", n.Name, n.Skew)
 	}
 }
@@ -123,7 +123,7 @@ func (c *Cluster) checkTime(info *seampb.ReplicaInfo) error {
 }
 
 // requireOneTime has every range read at the latest timestamp of any, as a scan does.
-func requireOneTime(c *Cluster) {
+func (c *Cluster) requireOneTime() {
 	var latest int64
 	for _, d := range c.Ranges() {
 		latest = max(latest, c.require(&seampb.Request{Read: &seampb.Read{Key: d.Start, Shape: seampb.Read_BOUNDS}}).GetTimestamp())

@@ -226,7 +226,7 @@ func New(config Config) *Cluster {
 		c.Add()
 	}
 	if config.WrongClock {
-		chooseWrongClock(c)
+		c.chooseWrongClock()
 	}
 	c.Nodes[0].act(func(p *process) {
 		if err := c.found(p); err != nil {
@@ -253,7 +253,7 @@ func (c *Cluster) addNode(d *disk.Disk) *Node {
 		name += fmt.Sprint(i / 26)
 	}
 	n := &Node{Name: name, c: c, zone: fmt.Sprint("zone", i%c.config.Zones), region: i % c.config.Zones % 3, disk: d, links: make(map[*Node]*link)}
-	n.addr, n.seeds = newAddr(c), []string{"addr1", "addr2", "addr3"}
+	n.addr, n.seeds = c.newAddr(), []string{"addr1", "addr2", "addr3"}
 	c.Nodes = append(c.Nodes, n)
 	return n
 }

@@ -17,7 +17,7 @@ func TestLimitedScanGetsThroughThoughItsSealsTakeOverASecond(t *testing.T) {
 	defer c.Close()
 	keepWriting(c, "a", "m")
 	done := false
-	runScanner(c, 2*time.Minute, func(via scan.Cluster) {
+	c.runScanner(2*time.Minute, func(via scan.Cluster) {
 		if _, err := scan.Fix(slowToSeal{via, 1200 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
 			t.Error(err)
 		}
@@ -66,7 +66,7 @@ func TestScanThatFitsInNoTurnRestsOnceAndGetsThrough(t *testing.T) {
 	keepWriting(c, "a", "m")
 	c.RunFor(time.Second)
 	done := false
-	runScanner(c, time.Minute, func(via scan.Cluster) {
+	c.runScanner(time.Minute, func(via scan.Cluster) {
 		crowded := &shortTurns{Cluster: via}
 		if _, err := scan.Fix(crowded, false, keys.Span{Start: []byte("a")}); err != nil || crowded.restedInTurns != time.Second {
 			t.Errorf("it rested for %v between its turns, and got %v", crowded.restedInTurns, err)
@@ -108,7 +108,7 @@ func expectCrowdServed(t *testing.T, transaction func(keys ...string) *seampb.Tx
 				}
 			})
 			from := c.rnd.IntN(len(names) - 2)
-			runScanner(c, 2*time.Second, func(via scan.Cluster) {
+			c.runScanner(2*time.Second, func(via scan.Cluster) {
 				span := keys.Span{Start: []byte(names[from]), End: []byte(names[from+2] + "0")}
 				if _, err := scan.Fix(slowToSeal{via, 60 * time.Millisecond}, false, span); err == nil {
 					scanned++

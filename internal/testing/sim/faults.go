@@ -197,7 +197,7 @@ func (s *storm) fullDisk(n *Node) func() {
 
 func (s *storm) clockJump(n *Node) func() {
 	if wrong := s.c.clock.node; wrong != nil {
-		wrong.Skew = wrongBy(s.c)
+		wrong.Skew = s.c.wrongBy()
 		if wrong.process != nil && s.c.clock.rnd.IntN(2) == 0 {
 			wrong.Leap(wrong.Skew.Abs()) // with its wall clock, if that is ahead, as a broken oscillator would
 		}

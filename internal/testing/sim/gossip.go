@@ -38,12 +38,12 @@ type identity struct {
 }
 
 // register notes which store a node has opened.
-func register(c *Cluster, n *Node, id uint64) {
+func (c *Cluster) register(n *Node, id uint64) {
 	if n.identity != nil && n.identity.id != id && !c.config.Mistakes {
-		declareGone(c, n.identity)
+		c.declareGone(n.identity)
 	}
 	if c.byID[id] == nil {
-		adopt(c, &identity{id: id, node: n})
+		c.adopt(&identity{id: id, node: n})
 	}
 	if c.config.Mistakes {
 		n.identity = c.byID[id]
@@ -51,10 +51,10 @@ func register(c *Cluster, n *Node, id uint64) {
 	n.publish()
 }
 
-func declareGone(c *Cluster, s *identity) { s.gone, s.outlivedBy = true, len(c.stores) }
+func (c *Cluster) declareGone(s *identity) { s.gone, s.outlivedBy = true, len(c.stores) }
 
 // adopt makes a store its node's newest.
-func adopt(c *Cluster, s *identity) {
+func (c *Cluster) adopt(s *identity) {
 	c.byID[s.id], s.node.identity = s, s
 	c.stores = append(c.stores, s)
 	c.trace.name(s.id, s.node.Name)
@@ -110,7 +110,7 @@ func (c *Cluster) gossip() {
 			p.seek()
 		}
 		p.hearGossip(false)
-		if from := neighbor(c, nodes, i); from != n && !from.cutFrom(n) && p.hears(from.process) {
+		if from := c.neighbor(nodes, i); from != n && !from.cutFrom(n) && p.hears(from.process) {
 			routes, next := from.process.directory.Changes(p.view.copied[from.process], 0)
 			p.view.copied[from.process] = next
 			for _, route := range routes {
@@ -123,7 +123,7 @@ func (c *Cluster) gossip() {
 }
 
 // neighbor picks a node for the i-th to copy from.
-func neighbor(c *Cluster, nodes []*Node, i int) *Node {
+func (c *Cluster) neighbor(nodes []*Node, i int) *Node {
 	if len(nodes) <= fewNodes {
 		return pick(c, nodes...)
 	}

@@ -34,10 +34,10 @@ func (c *Cluster) Heal() {
 		}
 	}
 	if c.config.WrongClock {
-		requireOneTime(c)
+		c.requireOneTime()
 	}
 	c.Verify()
-	compareReplicas(c)
+	c.compareReplicas()
 }
 
 func (c *Cluster) endFaults() {
@@ -73,7 +73,7 @@ func (n *Node) heal() {
 func (c *Cluster) Settle() {
 	began := c.now
 	for c.err == nil {
-		tidyUp(c)
+		c.tidyUp()
 		c.RunFor(settlePoll)
 		err := c.whole()
 		if err == nil {
@@ -133,7 +133,7 @@ func (c *Cluster) whole() error {
 		if !bytes.Equal(d.Start, end) || (len(d.End) == 0) != (i == len(ranges)-1) {
 			return fmt.Errorf("the ranges do not tile the keyspace at %s", Describe(d))
 		}
-		if err := wholeRange(c, d); err != nil {
+		if err := c.wholeRange(d); err != nil {
 			return fmt.Errorf("%s: %w", Describe(d), err)
 		}
 		end, members = d.End, members+len(d.Members)
@@ -153,7 +153,7 @@ func (c *Cluster) whole() error {
 	return nil
 }
 
-func wholeRange(c *Cluster, d *seampb.Descriptor) error {
+func (c *Cluster) wholeRange(d *seampb.Descriptor) error {
 	if err := c.checkPolicy(d); err != nil {
 		return err
 	}
@@ -216,7 +216,7 @@ func (c *Cluster) Status() string {
 
 // require makes a request that must succeed. It returns nil if the run has failed.
 func (c *Cluster) require(request *seampb.Request) *seampb.Response {
-	forgetDeadRoute(c, request.Key())
+	c.forgetDeadRoute(request.Key())
 	response := unanswered()
 	for deadline := c.now + progressLimit; c.err == nil && c.now < deadline; c.RunFor(settlePoll) {
 		if response = c.Do(request.CloneVT(), deadline-c.now, nil).Wait(); response.Error == nil {
@@ -244,11 +244,11 @@ func (c *Cluster) Judge() {
 
 // compareReplicas has every replica scan all that it holds now, for the oracle. It
 // starts again if the ranges change meanwhile.
-func compareReplicas(c *Cluster) {
+func (c *Cluster) compareReplicas() {
 	var err error
 	for deadline := c.now + progressLimit; c.err == nil && c.now < deadline; {
 		c.Settle()
-		if err = scanReplicas(c); err == nil {
+		if err = c.scanReplicas(); err == nil {
 			c.Judge()
 			return
 		}
@@ -256,7 +256,7 @@ func compareReplicas(c *Cluster) {
 	c.Failf("a replica cannot be read: %w\n%s", err, c.Status())
 }
 
-func scanReplicas(c *Cluster) error {
+func (c *Cluster) scanReplicas() error {
 	var calls []*Call
 	var again []func() *Call
 	for _, d := range c.Ranges() {

@@ -35,7 +35,7 @@ func TestLargeCluster(t *testing.T) {
 	}
 	t.Logf("%d ranges on %d of %d nodes at %v", len(c.Ranges()), holders, len(c.Nodes), c.now)
 
-	runStorm(c, newStorm(c, make(map[*identity]*disk.Disk)), 20*time.Second)
+	c.runStorm(newStorm(c, make(map[*identity]*disk.Disk)), 20*time.Second)
 	counts := c.Close()
 	t.Logf("%v", counts)
 	if c.Err() != nil {

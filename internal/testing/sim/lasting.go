@@ -93,7 +93,7 @@ var passing = []fault{
 }
 
 // endure puts a cluster that is whole through a lasting fault, and then heals it.
-func endure(c *Cluster) {
+func (c *Cluster) endure() {
 	defer c.catch()
 	s := &storm{c: c, faults: passing, crashes: []Crash{Kill, LoseWrites, PowerLoss}}
 	nodes := s.members()
@@ -157,12 +157,12 @@ func (c *Cluster) demandProgress(o *lastingFault, nodes []*Node) {
 	c.Verify()
 	c.require(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte(pick(c, c.config.Keys[1:]...))}})
 	if o.away != nil && !o.limps && len(nodes)-1-len(o.full) >= c.mostReplicas() {
-		demandReplacement(c, o.away)
+		c.demandReplacement(o.away)
 	}
 }
 
 // demandReplacement requires that the ranges stop counting on a node.
-func demandReplacement(c *Cluster, away *Node) {
+func (c *Cluster) demandReplacement(away *Node) {
 	counted := func() bool {
 		return slices.ContainsFunc(c.running(), func(n *Node) bool {
 			return n != away && slices.ContainsFunc(n.Store().Replicas(), func(info *seampb.ReplicaInfo) bool {

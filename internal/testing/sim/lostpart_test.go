@@ -24,7 +24,7 @@ func TestRecordAnswersNobodyBeforeItsLostPartIsFound(t *testing.T) {
 	t.Parallel()
 	c := startStillWith(Config{Seed: 1}, "a", "m")
 	defer c.Close()
-	_, archive, _, _ := loseALock(c, t)
+	_, archive, _, _ := c.loseALock(t)
 	other := c.NewCoordinator("Y")
 	if r := other.TransactUnjudged(archive, time.Second, nil).Wait(); r.Error.GetCode() != seampb.Error_FORGOTTEN {
 		t.Errorf("the span was never deleted, and a repeat got %v", r)
@@ -42,7 +42,7 @@ func TestProofOfASpanDeleteGoesOnPastManyLaterKeys(t *testing.T) {
 	other := c.NewCoordinator("Y")
 	done := &seampb.Txn{RequestId: []byte("c"), Then: []*seampb.Step{{Kind: seampb.Step_DELETE, Key: []byte("m"), End: []byte("x")}}}
 	other.TransactUnjudged(done, time.Minute, nil).Wait()
-	_, lost, _, _ := loseALockOf(c, t, "m")
+	_, lost, _, _ := c.loseALockOf(t, "m")
 	for i := range 25 {
 		later := new(seampb.Txn)
 		for j := range 90 {

@@ -42,7 +42,7 @@ type member struct {
 
 func (c *Cluster) time() time.Time { return time.Unix(0, epoch).Add(c.now) }
 
-func newMember(c *Cluster, self membership.Self, folder membership.Folder, saved *membership.Saved, st membership.Store) *member {
+func (c *Cluster) newMember(self membership.Self, folder membership.Folder, saved *membership.Saved, st membership.Store) *member {
 	m := &member{self: self, folder: folder, store: st, addrs: map[uint64]string{}}
 	m.Protocol = membership.NewProtocol(self, saved, c.config.Settings.NodeDeadAfter, c.time())
 	if id := saved.Identity(); id != nil {
@@ -61,7 +61,7 @@ func (m *member) enter(id, saved *membership.Identity, from uint64) {
 	}
 }
 
-func newIdentity(c *Cluster, founder uint64) *membership.Identity {
+func (c *Cluster) newIdentity(founder uint64) *membership.Identity {
 	id := &membership.Identity{Cluster: fmt.Sprintf("%04x", c.rnd.Uint32N(1<<16)), Founding: true, Founder: founder}
 	for range 4 {
 		id.Key = binary.BigEndian.AppendUint64(id.Key, c.rnd.Uint64())
@@ -114,7 +114,7 @@ func (m *member) meet(peer membership.Peer) {
 }
 
 // greet runs one greeting, and returns the answer.
-func greet(c *Cluster, from, to *member, dialed string, g *membership.Greeting) *membership.Welcome {
+func (c *Cluster) greet(from, to *member, dialed string, g *membership.Greeting) *membership.Welcome {
 	dialer, listener := from.Peer(), to.Peer()
 	from.meet(listener)
 	from.Address(g, listener, dialed)
@@ -170,9 +170,9 @@ func (p *process) seek() {
 			continue
 		}
 		if stranger := c.strangers[addr]; stranger != nil {
-			greet(c, m, stranger, addr, new(membership.Greeting))
+			c.greet(m, stranger, addr, new(membership.Greeting))
 		} else if q := n.at(addr); q != nil && q != p && !(q.member.Identity() == nil && p.relapsed()) {
-			greet(c, m, q.member, addr, new(membership.Greeting))
+			c.greet(m, q.member, addr, new(membership.Greeting))
 			if p.alive() && q.alive() && q.member.admits(m) && m.admits(q.member) {
 				m.Hear(q.member.Records()...)
 				q.member.Hear(m.Records()...)
@@ -194,7 +194,7 @@ func (p *process) join() {
 	var offers []membership.Offer
 	for _, addr := range p.node.seeds {
 		if q := p.node.at(addr); q != nil && !q.relapsed() {
-			w := greet(p.c, p.member, q.member, addr, new(membership.Greeting))
+			w := p.c.greet(p.member, q.member, addr, new(membership.Greeting))
 			offers = append(offers, membership.Offer{From: q.member.self.Store, Identity: w.Identity})
 		}
 	}
@@ -312,7 +312,7 @@ func (p *process) open(config store.Config) (st *store.Store, err error) {
 		self.Past, self.RewoundAt, self.PastFounding = st.Past(), st.RewoundAt(), st.PastFounding()
 		self.Company = slices.DeleteFunc(slices.Clone(n.seeds), func(addr string) bool { return addr == n.addr })
 		p.store, self.Versions = st, versions
-		p.member = newMember(c, self, n.memberFolder(), saved, st)
+		p.member = c.newMember(self, n.memberFolder(), saved, st)
 		return st, nil
 	}
 	switch {

@@ -54,7 +54,7 @@ func (s *storm) addMistakes() {
 	}
 }
 
-func newAddr(c *Cluster) string {
+func (c *Cluster) newAddr() string {
 	c.addrs++
 	return fmt.Sprint("addr", c.addrs)
 }
@@ -64,7 +64,7 @@ func (c *Cluster) found(p *process) error {
 	if p.member == nil {
 		return p.store.Bootstrap()
 	}
-	p.member.enter(newIdentity(c, p.member.self.Store), nil, 0)
+	p.member.enter(c.newIdentity(p.member.self.Store), nil, 0)
 	c.history0, c.firstBackup, c.founder = p.member.Identity().GetHistory(), p.node.Backup(), p.node.identity
 	return p.member.err
 }
@@ -128,7 +128,7 @@ func (s *storm) foreignFolder(n *Node) func() {
 	if err != nil || own.Identity().GetHistory() != c.history0 {
 		return nil
 	}
-	stray := s.spare(foreignDisk(c))
+	stray := s.spare(c.foreignDisk())
 	if stray == nil {
 		return nil
 	}
@@ -145,7 +145,7 @@ func (s *storm) foreignFolder(n *Node) func() {
 }
 
 // foreignDisk returns a folder from another cluster, whose ranges have changed more often.
-func foreignDisk(c *Cluster) *disk.Disk {
+func (c *Cluster) foreignDisk() *disk.Disk {
 	if c.foreign == nil {
 		config := c.config
 		config.Seed, config.Nodes, config.Pace, config.Log = c.rnd.Uint64(), 3, Calm, Log{}
@@ -193,7 +193,7 @@ func (s *storm) shuffleAddresses(*Node) func() {
 	c.rnd.Shuffle(len(nodes), func(i, j int) { nodes[i].addr, nodes[j].addr = nodes[j].addr, nodes[i].addr })
 	for _, n := range nodes {
 		if c.chance(0.5) {
-			n.addr, n.seeds = newAddr(c), []string{serviceName}
+			n.addr, n.seeds = c.newAddr(), []string{serviceName}
 		}
 	}
 	return end
@@ -204,20 +204,20 @@ func (s *storm) shuffleAddresses(*Node) func() {
 func (s *storm) neighbors(n *Node) func() {
 	c := s.c
 	n.Crash(s.anyCrash())
-	seeds := []string{n.addr, newAddr(c)}
-	n.addr = newAddr(c)
+	seeds := []string{n.addr, c.newAddr()}
+	n.addr = c.newAddr()
 	folder := membership.Folder{FS: vfs.NewMem()}
 	saved, _ := membership.Load(folder.FS, "")
 	self := membership.Self{Store: c.rnd.Uint64(), Incarnation: 1, Boot: 1, Addr: seeds[0], Seeds: seeds}
-	stranger := newMember(c, self, folder, saved, noStore{})
+	stranger := c.newMember(self, folder, saved, noStore{})
 	c.strangers[self.Addr] = stranger
 	return func() {
 		if stranger.Identity() != nil {
 			c.Failf("the cluster has captured a node at %s, whose --join is %v", self.Addr, seeds)
-		} else if _, err := greet(c, stranger, stranger, self.Addr, &membership.Greeting{Claim: true}).Grants(false); err != nil {
+		} else if _, err := c.greet(stranger, stranger, self.Addr, &membership.Greeting{Claim: true}).Grants(false); err != nil {
 			c.Failf("a new cluster cannot be founded at %s: %w", self.Addr, err)
 		}
-		stranger.enter(newIdentity(c, self.Store), nil, 0)
+		stranger.enter(c.newIdentity(self.Store), nil, 0)
 		s.restart(n)
 	}
 }
@@ -253,8 +253,8 @@ func (s *storm) initAgain(n *Node) func() {
 			!slices.Equal(p.member.self.Seeds, []string{n.addr}) {
 			return
 		}
-		greet(c, q.member, p.member, n.addr, new(membership.Greeting))
-		_, err := greet(c, p.member, p.member, n.addr, &membership.Greeting{Claim: true}).Grants(false)
+		c.greet(q.member, p.member, n.addr, new(membership.Greeting))
+		_, err := c.greet(p.member, p.member, n.addr, &membership.Greeting{Claim: true}).Grants(false)
 		if !errors.Is(err, membership.ErrSought) && !errors.Is(err, membership.ErrInCluster) {
 			c.Failf("init on %s would found a second cluster", n.Name)
 		}
@@ -277,7 +277,7 @@ func (s *storm) rebootAlone(n *Node) func() {
 
 // tidyUp is the operator on a good day. Every --join leads to the cluster, a folder that
 // was refused is emptied, and a store that no node runs any more is declared gone.
-func tidyUp(c *Cluster) {
+func (c *Cluster) tidyUp() {
 	if !c.config.Mistakes {
 		return
 	}
@@ -294,7 +294,7 @@ func tidyUp(c *Cluster) {
 	for _, s := range c.stores {
 		if !s.gone && !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.identity == s && !n.retired }) {
 			c.Logf("a store of %s is declared gone", s.node.Name)
-			declareGone(c, s)
+			c.declareGone(s)
 		}
 	}
 }

@@ -116,7 +116,7 @@ func (r *Rule) Step() bool {
 	if len(r.held) == 0 {
 		return false
 	}
-	transmit(r.c, r.held[0])
+	r.c.transmit(r.held[0])
 	r.held = r.held[1:]
 	return true
 }
@@ -132,7 +132,7 @@ func (r *Rule) Release() {
 }
 
 // Repeat sends a copy of an earlier packet, past all the rules.
-func (c *Cluster) Repeat(p Packet) { transmit(c, p) }
+func (c *Cluster) Repeat(p Packet) { c.transmit(p) }
 
 // Send implements store.Network.
 func (p *process) Send(b *wire.Batch) {
@@ -143,7 +143,7 @@ func (p *process) Send(b *wire.Batch) {
 	}
 	packet := Packet{p.node, to, b}
 	if b.Relayed { // the rules have seen it already
-		carry(c, packet)
+		c.carry(packet)
 		return
 	}
 	b, err := c.frames.Unpack(b)
@@ -159,13 +159,13 @@ func (p *process) Send(b *wire.Batch) {
 		c.spy(packet)
 	}
 	if len(c.rules) > 0 {
-		packet = applyRules(c, packet)
+		packet = c.applyRules(packet)
 	}
-	transmit(c, packet)
+	c.transmit(packet)
 }
 
 // applyRules returns what is left of a batch once the rules have had their pick.
-func applyRules(c *Cluster, whole Packet) Packet {
+func (c *Cluster) applyRules(whole Packet) Packet {
 	rest := header(whole.Batch)
 	for _, part := range whole.parts() {
 		i := slices.IndexFunc(c.rules, func(r *Rule) bool { return r.match(part) })
@@ -218,18 +218,18 @@ func (p Packet) parts() (parts []Packet) {
 }
 
 // transmit starts a batch on its way, which may lead through a relay.
-func transmit(c *Cluster, p Packet) {
+func (c *Cluster) transmit(p Packet) {
 	if relay := c.byID[p.Batch.Via]; relay != nil {
 		if p.From.linkTo(p.To).bars > 0 {
 			return
 		}
 		p.To = relay.node
 	}
-	carry(c, p)
+	c.carry(p)
 }
 
 // carry encodes a batch for one link, and leaves the bytes to chance.
-func carry(c *Cluster, p Packet) {
+func (c *Cluster) carry(p Packet) {
 	data, err := c.frames.Pack(p.Batch).MarshalVT()
 	if err != nil {
 		c.Failf("encoding a batch: %w", err)
@@ -248,7 +248,7 @@ func carry(c *Cluster, p Packet) {
 	sender := p.From.process
 	newest := c.tookNewest != nil && sender != nil && sender.versions.MayWrite(version.Newest)
 	for more := true; more; more = c.chance(c.Pace.Repeat) {
-		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks) + p.To.turn() + distance(c, p.From, p.To)
+		at := c.now + c.draw(c.Pace.Link) + c.draw(p.From.slowLinks) + c.draw(p.To.slowLinks) + p.To.turn() + c.distance(p.From, p.To)
 		if l.slow != (Delay{}) {
 			at += c.draw(l.slow)
 		}

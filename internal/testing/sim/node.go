@@ -215,7 +215,7 @@ func (n *Node) Retire() {
 	n.c.Logf("%s: declared gone", n.Name)
 	n.retired = true
 	if n.identity != nil { // or it has refused its folder, and never ran a store
-		declareGone(n.c, n.identity)
+		n.c.declareGone(n.identity)
 	}
 }
 

@@ -137,7 +137,7 @@ func (m serialModel) play(t *testing.T, asked *seampb.Txn, got *seampb.TxnResult
 }
 
 // tooLargeToShare adds so many keys to a step that no two such transactions make a party.
-func tooLargeToShare(c *Cluster, span *seampb.Step) *seampb.Txn {
+func (c *Cluster) tooLargeToShare(span *seampb.Step) *seampb.Txn {
 	t := &seampb.Txn{Then: []*seampb.Step{span}}
 	for range plan.MaxLegs / 2 {
 		t.Then = append(t.Then, &seampb.Step{Key: fmt.Appendf(nil, "%s%d", span.Key, c.rnd.Uint64())})

@@ -136,7 +136,7 @@ func (n *Node) start(halted []*store.ReplicaError) {
 	p.disk.Untimed(engineDir, p.store.Engine().Syncs)
 	p.run(func() {
 		if p.alive() {
-			register(c, n, p.store.ID())
+			c.register(n, p.store.ID())
 			p.hearGossip(true)
 		}
 		if config.SystemPolled {

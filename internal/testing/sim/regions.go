@@ -27,7 +27,7 @@ func withRegions(config Config) Config {
 }
 
 // distance is what a batch takes between two nodes' zones.
-func distance(c *Cluster, from, to *Node) time.Duration {
+func (c *Cluster) distance(from, to *Node) time.Duration {
 	if from.region == to.region {
 		return 0
 	}

@@ -18,18 +18,18 @@ func (c *Cluster) Rehearse(without *Node) {
 		name = without.Name
 	}
 	c.Logf("rehearsing a power loss that %s does not return from", name)
-	r := copyWithout(c, without)
-	if playRehearsal(c, r, name); r.err == errSalvaged && !c.unproven {
+	r := c.copyWithout(without)
+	if c.playRehearsal(r, name); r.err == errSalvaged && !c.unproven {
 		// Only the rehearsal's own reboots have stranded it. Without them, the same disks must serve.
 		rnd := c.rnd
 		c.rnd = r.rnd // so that the storm goes on as it would have
 		c.Logf("rehearsing it again, with the sync counters kept")
-		playRehearsal(c, copyAfter(c, []Crash{LoseWrites}, without), name)
+		c.playRehearsal(c.copyAfter([]Crash{LoseWrites}, without), name)
 		c.rnd = rnd
 	}
 }
 
-func playRehearsal(c *Cluster, r *Cluster, name string) {
+func (c *Cluster) playRehearsal(r *Cluster, name string) {
 	stop := r.salvageOnceStranded()
 	r.Verify()
 	stop()
@@ -47,17 +47,17 @@ func playRehearsal(c *Cluster, r *Cluster, name string) {
 }
 
 // copyWithout starts a cluster from what is durable on the disks of all but some nodes.
-func copyWithout(c *Cluster, lost ...*Node) *Cluster {
-	return copyAfter(c, []Crash{LoseWrites, PowerLoss}, lost...)
+func (c *Cluster) copyWithout(lost ...*Node) *Cluster {
+	return c.copyAfter([]Crash{LoseWrites, PowerLoss}, lost...)
 }
 
 // copyAfter does so after one of some kinds of crash.
-func copyAfter(c *Cluster, kinds []Crash, lost ...*Node) *Cluster {
+func (c *Cluster) copyAfter(kinds []Crash, lost ...*Node) *Cluster {
 	config := c.config
 	config.Seed, config.Pace = c.rnd.Uint64(), Calm
 	// Time is not copied, as a process has its own. The wall clocks are.
 	r := newCluster(config)
-	r.history, r.config.WrongClock = doubtBatches(c, c.history.Fork()), false
+	r.history, r.config.WrongClock = c.doubtBatches(c.history.Fork()), false
 	r.trace.Since, r.trace.prefix = r.trace.Since-c.now, "rehearsal "
 	kind := pick(c, kinds...)
 	r.earlyDrops, r.shownBefore, r.copiedAfterFarewell = slices.Clone(c.earlyDrops), c.shown(), c.counts.Stores[farewellsLeft] > 0
@@ -74,7 +74,7 @@ func copyAfter(c *Cluster, kinds []Crash, lost ...*Node) *Cluster {
 	declared := c.unproven || kind == PowerLoss
 	for _, s := range c.stores {
 		twin := twins[s.node]
-		adopt(r, &identity{id: s.id, node: twin, gone: s.gone || twin.retired && declared, facts: s.facts})
+		r.adopt(&identity{id: s.id, node: twin, gone: s.gone || twin.retired && declared, facts: s.facts})
 	}
 	for _, n := range r.Nodes {
 		n.Start()

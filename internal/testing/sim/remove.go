@@ -37,7 +37,7 @@ func (n *Node) Force(via *Node) error {
 }
 
 // confirm asks the ranges for their descriptors, from left to right until one does not answer.
-func confirm(c *Cluster, t *inquiry.Tiling, then func(*inquiry.Tiling)) {
+func (c *Cluster) confirm(t *inquiry.Tiling, then func(*inquiry.Tiling)) {
 	gaps := t.Gaps(keys.Span{})
 	if len(gaps) == 0 {
 		then(t)
@@ -47,7 +47,7 @@ func confirm(c *Cluster, t *inquiry.Tiling, then func(*inquiry.Tiling)) {
 		if t.Take(response); response.Error != nil {
 			then(t)
 		} else {
-			confirm(c, t, then)
+			c.confirm(t, then)
 		}
 	})
 }
@@ -55,7 +55,7 @@ func confirm(c *Cluster, t *inquiry.Tiling, then func(*inquiry.Tiling)) {
 // Remove is one try at the end of "seam node remove". If the ranges confirm that they have
 // no use for a leaving node, it is shut down for good. done is told why not, or nil.
 func (n *Node) Remove(done func(error)) {
-	confirm(n.c, inquiry.NewTiling(), func(t *inquiry.Tiling) {
+	n.c.confirm(inquiry.NewTiling(), func(t *inquiry.Tiling) {
 		err := inquiry.MayRetire(n.ID(), t)
 		if err == nil && !n.retired {
 			n.Retire()

@@ -28,7 +28,7 @@ func (c *Cluster) unjudged(request *seampb.Request, limit time.Duration, then fu
 		c.clients.nonces++
 		request.Write.Nonce, request.Write.Born = nonce(c.clients.nonces), c.Clock()
 	}
-	forgetDeadRoute(c, request.Key())
+	c.forgetDeadRoute(request.Key())
 	call.attempt()
 	return call
 }
@@ -62,12 +62,12 @@ func restoreFrom(bucket backup.Bucket, m *backup.Manifest, send restore.Send) er
 func (s *salvaged) restore(nodes int) *Cluster {
 	old := s.c.config
 	c := New(Config{Seed: old.Seed + 1, Nodes: nodes, Workers: old.Workers, Settings: old.Settings, Keys: old.Keys, Transactions: old.Transactions, Pace: Calm})
-	restoreInStorm(c, s.bucket, s.manifest, s.items())
+	c.restoreInStorm(s.bucket, s.manifest, s.items())
 	return c
 }
 
 // restoreInStorm requires that no application is served before the cluster is opened, and that it then holds just some items.
-func restoreInStorm(c *Cluster, bucket backup.Bucket, m *backup.Manifest, want map[string]*seampb.Item) {
+func (c *Cluster) restoreInStorm(bucket backup.Bucket, m *backup.Manifest, want map[string]*seampb.Item) {
 	defer c.catch()
 	const stormLasts, giveUpAfter = 15 * time.Second, 10 * time.Minute
 	calmAt, loading, send := c.now+stormLasts, false, c.asAdmin()
@@ -176,7 +176,7 @@ func (c *Cluster) requireItems(want map[string]*seampb.Item) {
 }
 
 // clearDoubt is "seam doubt clear", for all keys.
-func clearDoubt(c *Cluster) {
+func (c *Cluster) clearDoubt() {
 	if _, err := c.asAdmin().ClearDoubt(context.Background(), keys.Span{}); err != nil {
 		c.Failf("clearing the doubt: %w", err)
 	}

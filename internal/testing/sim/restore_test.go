@@ -51,7 +51,7 @@ func makeUpFiles(t *testing.T, spans int, at int64) madeUpFiles {
 }
 
 // restoreWith runs a restore, and calls fn just before the first request that matches.
-func restoreWith(c *Cluster, f madeUpFiles, match func(*seampb.Request) bool, fn func()) error {
+func (c *Cluster) restoreWith(f madeUpFiles, match func(*seampb.Request) bool, fn func()) error {
 	return restoreFrom(f.bucket, f.manifest, func(ctx context.Context, request *seampb.Request) (*seampb.Response, error) {
 		if fn != nil && match(request) {
 			fn()
@@ -72,7 +72,7 @@ func TestRestoresInStorms(t *testing.T) {
 		config.Pace = Calm
 		c := New(config)
 		f := makeUpFiles(t, pick(c, 1, 4, 10), epoch+int64(pick(c, -time.Hour, -time.Hour, time.Hour)))
-		restoreInStorm(c, f.bucket, f.manifest, f.items)
+		c.restoreInStorm(f.bucket, f.manifest, f.items)
 		if r := c.unjudged(mutate("k00", &seampb.Mutation{Kind: seampb.Mutation_PUT}), progressLimit, nil).Wait(); r.Timestamp <= f.manifest.Latest() {
 			c.Failf("a write after the restore got%s", fields(r))
 		}
@@ -86,7 +86,7 @@ func TestAWriteThatRacesARestoreIsKeptOrRefused(t *testing.T) {
 		t.Run(lead.String(), func(t *testing.T) {
 			c, f := emptyCluster(t), makeUpFiles(t, 2, epoch-1)
 			var write *Call
-			err := restoreWith(c, f, entering(seampb.Restoration_CLOSED), func() {
+			err := c.restoreWith(f, entering(seampb.Restoration_CLOSED), func() {
 				c.LearnRoutes()
 				c.After(max(-lead, 0), func() { write = c.unjudged(mutate("z", &seampb.Mutation{Kind: seampb.Mutation_PUT}), time.Second, nil) })
 				c.RunFor(max(lead, 0))
@@ -105,7 +105,7 @@ func TestAWriteThatRacesARestoreIsKeptOrRefused(t *testing.T) {
 func TestARestoreReopensWhatItClosedInVain(t *testing.T) {
 	c, f := emptyCluster(t), makeUpFiles(t, 2, epoch-1)
 	c.require(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_SPLIT, Key: []byte("m")}})
-	err := restoreWith(c, f, entering(seampb.Restoration_CLOSED), func() { c.require(mutate("z", &seampb.Mutation{Kind: seampb.Mutation_PUT})) })
+	err := c.restoreWith(f, entering(seampb.Restoration_CLOSED), func() { c.require(mutate("z", &seampb.Mutation{Kind: seampb.Mutation_PUT})) })
 	if !errors.Is(err, restore.ErrNotEmpty) {
 		t.Fatal(err)
 	}
@@ -120,7 +120,7 @@ func TestDeletedKeysHideNothingThatIsRestored(t *testing.T) {
 	}
 	c.unjudged(mutate("k00", &seampb.Mutation{Kind: seampb.Mutation_DELETE}), progressLimit, nil).Wait()
 	c.unjudged(mutate("k01", &seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN}), progressLimit, nil).Wait()
-	if err := errors.Join(restoreWith(c, f, nil, nil), c.asAdmin().Open(t.Context(), 1)); err != nil {
+	if err := errors.Join(c.restoreWith(f, nil, nil), c.asAdmin().Open(t.Context(), 1)); err != nil {
 		t.Fatal(err)
 	}
 	c.requireItems(f.items)
@@ -139,8 +139,8 @@ func TestTwoBackupsAreNeverMixed(t *testing.T) {
 		t.Fatal(err)
 	}
 	stale := restore.Loader{Image: image, Backup: other.manifest.ID(), Send: c.asAdmin()}
-	err = restoreWith(c, f, func(r *seampb.Request) bool { return r.Write != nil }, func() {
-		if err := restoreWith(c, other, nil, nil); !errors.Is(err, restore.ErrOtherBackup) {
+	err = c.restoreWith(f, func(r *seampb.Request) bool { return r.Write != nil }, func() {
+		if err := c.restoreWith(other, nil, nil); !errors.Is(err, restore.ErrOtherBackup) {
 			t.Error("another restore got", err)
 		}
 		if stale.Load(t.Context(), other.manifest.Spans[0].Bounds()) == nil {
@@ -179,7 +179,7 @@ func TestDoubtStaysWithinItsSpans(t *testing.T) {
 			t.Errorf("%v are in doubt, %v; want %s", restore.Doubtful(ranges), err, spans)
 		}
 	}
-	err := restoreWith(c, f, entering(seampb.Restoration_LOADED), func() { want("[]") })
+	err := c.restoreWith(f, entering(seampb.Restoration_LOADED), func() { want("[]") })
 	if err = errors.Join(err, c.asAdmin().Open(t.Context(), 1)); err != nil {
 		t.Fatal(err)
 	}
@@ -188,7 +188,7 @@ func TestDoubtStaysWithinItsSpans(t *testing.T) {
 		t.Fatal(err)
 	}
 	want(`[["k25", "k30") ["k80", "")]`)
-	clearDoubt(c)
+	c.clearDoubt()
 	want("[]")
 }
 
@@ -201,7 +201,7 @@ func TestAReplicaThatMissedARestoreDisputesNothing(t *testing.T) {
 			t.Run(fmt.Sprint(name, spans), func(t *testing.T) {
 				c, f := emptyCluster(t), makeUpFiles(t, spans, epoch-1)
 				c.require(mutate("a", &seampb.Mutation{}))
-				err := restoreWith(c, f, leaves, func() {
+				err := c.restoreWith(f, leaves, func() {
 					c.RunFor(5 * time.Second)
 					c.Nodes[2].Crash(Kill)
 				})

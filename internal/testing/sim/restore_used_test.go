@@ -24,7 +24,7 @@ func TestUsedNodeThatMissedARestoreDeniesNoKey(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	c.Partition(c.Nodes[:2], c.Nodes[2:])
 	c.RunFor(10 * time.Second)
-	if err := errors.Join(restoreWith(c, makeUpFiles(t, 1, at), nil, nil), c.asAdmin().Open(t.Context(), 1)); err != nil {
+	if err := errors.Join(c.restoreWith(makeUpFiles(t, 1, at), nil, nil), c.asAdmin().Open(t.Context(), 1)); err != nil {
 		t.Fatal(err)
 	}
 	n := c.Nodes[2]

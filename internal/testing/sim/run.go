@@ -51,7 +51,7 @@ func Run(seed uint64, log Log) Result {
 		if config.Damage {
 			s.addBadDisk()
 		}
-		runStorm(c, s, c.between(5*time.Second, 16*time.Second))
+		c.runStorm(s, c.between(5*time.Second, 16*time.Second))
 	}
 	if c.err == nil && mix.backup {
 		c.follower.restore()
@@ -59,11 +59,11 @@ func Run(seed uint64, log Log) Result {
 	if c.err == nil && mix.policies && !config.Damage && c.chance(0.5) {
 		c.endureTwo()
 	} else if c.err == nil && (mix.endures || !config.Damage && c.chance(0.5)) {
-		endure(c)
+		c.endure()
 	}
 	if c.err == nil && !config.Damage && !config.Mistakes && c.chance(salvagedSeeds) {
 		c.Pace = rough
-		endInSalvage(c, newStorm(c, backups))
+		c.endInSalvage(newStorm(c, backups))
 	}
 	if c.err == nil && mix.backup {
 		c.follower.standBy()
@@ -72,7 +72,7 @@ func Run(seed uint64, log Log) Result {
 	return Result{seed, c.Err(), c.Hash(), counts}
 }
 
-func runStorm(c *Cluster, s *storm, length time.Duration) {
+func (c *Cluster) runStorm(s *storm, length time.Duration) {
 	defer c.catch()
 	if c.config.Pins || c.config.Expiry { // history is kept for ten seconds at least, and some keys for longer
 		length += 20 * time.Second

@@ -103,7 +103,7 @@ func (s *salvaged) Export(requests []*salvage.Request) ([]*salvage.Response, err
 	return s.ask(requests, func(d salvage.Disk, ctx context.Context, req *salvage.Request) (*salvage.Response, error) {
 		for _, p := range req.Parts {
 			for _, unlocks := range p.Unlocks {
-				observeUnlocks(s.c, unlocks)
+				s.c.observeUnlocks(unlocks)
 			}
 		}
 		return d.Export(ctx, req, s.bucket)
@@ -146,7 +146,7 @@ func (s *salvaged) vouchesFor(key []byte, least salvage.Support) bool {
 // judge has the oracle take what the files hold for the last reads of the cluster, as far as the salvage vouches for it.
 func (s *salvaged) judge(least salvage.Support) {
 	c, items := s.c, s.items()
-	doubtBatches(c, c.history)
+	c.doubtBatches(c.history)
 	c.txns.undecided = nil
 	for _, key := range c.config.Keys {
 		if c.err != nil || !s.vouchesFor([]byte(key), least) {
@@ -185,7 +185,7 @@ func (c *Cluster) SalvageLosslessly() {
 }
 
 // endInSalvage is a storm in which up to three nodes die, others reboot, and the rest are ended under the load. Half go on to a restore.
-func endInSalvage(c *Cluster, s *storm) {
+func (c *Cluster) endInSalvage(s *storm) {
 	defer c.catch()
 	c.Logf("a storm that ends in a salvage")
 	w := newWorkload(c)

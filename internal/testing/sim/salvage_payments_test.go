@@ -129,7 +129,7 @@ func (d *disaster) strike(oneReboots, slowClocks bool) {
 	d.repeatAll()
 	d.judge(true, oneReboots)
 	if oneReboots { // the operator knows that nothing is missing
-		clearDoubt(d.Cluster)
+		d.clearDoubt()
 		d.cleared = true
 		d.repeatAll()
 		d.judge(true, true)

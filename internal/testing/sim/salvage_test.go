@@ -48,7 +48,7 @@ func TestStormsThatEndInSalvage(t *testing.T) {
 		config.Nodes, config.Pace, config.Transactions = placement.Replication+int(seed%3), Calm, seed%4 != 0
 		c := New(config)
 		c.Pace = rough
-		endInSalvage(c, newStorm(c, map[*identity]*disk.Disk{}))
+		c.endInSalvage(newStorm(c, map[*identity]*disk.Disk{}))
 		return c
 	})
 	for _, support := range []string{"sound", "unrecorded", "minority"} {
@@ -92,7 +92,7 @@ func salvageCopy(c *Cluster) {
 	for _, i := range c.rnd.Perm(len(c.Nodes))[:min(pick(c, 1, 2, 2, 3), len(c.Nodes)-1)] {
 		lost = append(lost, c.Nodes[i])
 	}
-	r := copyWithout(c, lost...)
+	r := c.copyWithout(lost...)
 	r.RunFor(r.between(10*time.Microsecond, time.Second))
 	if len(lost) == 1 {
 		r.SalvageLosslessly()

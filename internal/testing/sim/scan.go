@@ -29,7 +29,7 @@ func (c *Cluster) Scan(s *scan.Scan, limit time.Duration, then func(*seampb.Resp
 		whole.Items, whole.Count = append(whole.Items, response.Items...), whole.Count+response.Count
 		return true
 	}
-	runScanner(c, limit, func(via scan.Cluster) {
+	c.runScanner(limit, func(via scan.Cluster) {
 		s.Cluster = via
 		if err := s.Run(); err != nil {
 			if errors.Is(err, scan.ErrTooBusy) {
@@ -69,7 +69,7 @@ type scanner struct {
 
 var errOver = errors.New("the time is up")
 
-func runScanner(c *Cluster, limit time.Duration, run func(scan.Cluster)) {
+func (c *Cluster) runScanner(limit time.Duration, run func(scan.Cluster)) {
 	s := &scanner{c: c, deadline: c.now + limit}
 	var stop func()
 	s.resume, stop = iter.Pull(func(wait func(struct{}) bool) {

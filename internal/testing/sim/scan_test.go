@@ -97,7 +97,7 @@ func TestSlowScanGetsThroughRangesWhoseFencesAreBriefInTurn(t *testing.T) {
 	c.RunFor(1100 * time.Millisecond)
 
 	done, began, needed := false, c.Now(), time.Duration(0)
-	runScanner(c, 5*time.Minute, func(via scan.Cluster) {
+	c.runScanner(5*time.Minute, func(via scan.Cluster) {
 		if _, err := scan.Fix(slowToSeal{notesNeed{via, &needed}, 800 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
 			t.Errorf("after %v: %v", c.Now()-began, err)
 		} else if needed < 800*time.Millisecond {
@@ -119,7 +119,7 @@ func TestSlowScanGetsThroughTransactions(t *testing.T) {
 	paid := keepTransacting(c.NewCoordinator("X"), "a", "m")
 	c.RunFor(100 * time.Millisecond)
 	done, halfTime := false, c.Now()+10*time.Second
-	runScanner(c, 20*time.Second, func(via scan.Cluster) {
+	c.runScanner(20*time.Second, func(via scan.Cluster) {
 		if _, err := scan.Fix(slowToSeal{ageless{via}, 600 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
 			t.Error(err)
 		} else if c.Now() >= halfTime {
@@ -158,7 +158,7 @@ func scanWidelyAmongStalls(t *testing.T, unlimited bool) {
 	c.RunFor(time.Second)
 	for i := range 6 {
 		done := false
-		runScanner(c, 4*time.Second, func(via scan.Cluster) {
+		c.runScanner(4*time.Second, func(via scan.Cluster) {
 			if _, err := scan.Fix(slowToSeal{via, 300 * time.Millisecond}, false, keys.Span{Start: []byte("a")}); err != nil {
 				t.Errorf("scan %d: %v", i, err)
 			}
@@ -213,7 +213,7 @@ func TestScanCoversItsMarkThoughADeposedLeaderAnswersAFence(t *testing.T) {
 	pause := old.Pause()
 	c.Partition(slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == old }), []*Node{old})
 
-	runScanner(c, time.Minute, func(via scan.Cluster) {
+	c.runScanner(time.Minute, func(via scan.Cluster) {
 		deposed := func(fence *seampb.Read) *seampb.Response {
 			pause.Release()
 			call := old.Ask(&seampb.Request{Read: fence})
@@ -257,7 +257,7 @@ func expectSlowScan(t *testing.T, toSeal time.Duration, load func(*Cluster)) {
 	c.Unlimited = true
 	load(c)
 	done := false
-	runScanner(c, 2*time.Minute, func(via scan.Cluster) {
+	c.runScanner(2*time.Minute, func(via scan.Cluster) {
 		if _, err := scan.Fix(slowToSeal{via, toSeal}, false, keys.Span{Start: []byte("a")}); err != nil {
 			t.Error(err)
 		}

@@ -40,7 +40,7 @@ func TestScanIsNotSpoiledBySessionsThatOpen(t *testing.T) {
 		}
 	}
 	open()
-	runScanner(c, 20*time.Second, func(via scan.Cluster) {
+	c.runScanner(20*time.Second, func(via scan.Cluster) {
 		slow := countsSeals{slowToSeal{via, 400 * time.Millisecond}, &attempts}
 		if _, err := scan.Fix(slow, false, keys.Span{Start: []byte("a"), End: []byte("n")}); err != nil || attempts != 1 {
 			t.Errorf("%d attempts at keys that nobody wrote: %v", attempts, err)

@@ -28,7 +28,7 @@ func expectOtherSpanServed(t *testing.T, shared bool) {
 		if shared {
 			return co.Transact(&seampb.Txn{Then: []*seampb.Step{span}}, time.Minute, nil)
 		}
-		return co.TransactUnjudged(tooLargeToShare(c, span), time.Minute, nil)
+		return co.TransactUnjudged(c.tooLargeToShare(span), time.Minute, nil)
 	}
 	queue := make([]*Call, 200)
 	for i := range queue {
@@ -53,7 +53,7 @@ func TestNobodyIsAnsweredForAPartThatNeverApplied(t *testing.T) {
 	t.Parallel()
 	c := startStill("a", "m")
 	defer c.Close()
-	co, archive, call, release := loseALock(c, t)
+	co, archive, call, release := c.loseALock(t)
 	release()
 	if r := call.Wait(); r.Error.GetCode() != seampb.Error_UNKNOWN_OUTCOME {
 		t.Errorf("the caller got %v", r)
@@ -67,12 +67,12 @@ func TestNobodyIsAnsweredForAPartThatNeverApplied(t *testing.T) {
 }
 
 // loseALock takes a span's lock from under a transaction that has committed, and holds back the Unlock with its part.
-func loseALock(c *Cluster, t *testing.T) (*Coordinator, *seampb.Txn, *Call, func()) {
-	return loseALockOf(c, t, "n")
+func (c *Cluster) loseALock(t *testing.T) (*Coordinator, *seampb.Txn, *Call, func()) {
+	return c.loseALockOf(t, "n")
 }
 
 // loseALockOf is loseALock for a span that begins at start, and has the key "n".
-func loseALockOf(c *Cluster, t *testing.T, start string) (*Coordinator, *seampb.Txn, *Call, func()) {
+func (c *Cluster) loseALockOf(t *testing.T, start string) (*Coordinator, *seampb.Txn, *Call, func()) {
 	c.LearnRoutes()
 	c.txns.mayLose = true
 	co := c.NewCoordinator("X")

@@ -59,7 +59,7 @@ func (t *txnCall) share() {
 	}
 }
 
-func countAddLocks(c *Cluster, reply *seampb.StepReply) {
+func (c *Cluster) countAddLocks(reply *seampb.StepReply) {
 	for g := range steps.Grants(reply.Grants) {
 		if g.Adds {
 			c.counts.note(addLocks)

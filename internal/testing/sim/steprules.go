@@ -40,7 +40,7 @@ func (r *StepRule) Release() {
 	r.held = nil
 }
 
-func stepRule(c *Cluster, keeping Keeping, text string) *StepRule {
+func (c *Cluster) stepRule(keeping Keeping, text string) *StepRule {
 	for _, r := range c.txns.rules {
 		if r.keeping == keeping && r.match(text) {
 			return r
@@ -49,8 +49,8 @@ func stepRule(c *Cluster, keeping Keeping, text string) *StepRule {
 	return nil
 }
 
-func keepStep(c *Cluster, keeping Keeping, text string, resume func()) {
-	if r := stepRule(c, keeping, text); r != nil {
+func (c *Cluster) keepStep(keeping Keeping, text string, resume func()) {
+	if r := c.stepRule(keeping, text); r != nil {
 		r.held = append(r.held, resume)
 	} else {
 		resume()

@@ -62,7 +62,7 @@ func newStorm(c *Cluster, backups map[*identity]*disk.Disk) *storm {
 		s.addFarewells()
 	}
 	if c.config.WrongClock {
-		mistuneClock(c)
+		c.mistuneClock()
 		s.faults = append(s.faults, slices.Repeat([]fault{{"wrong clock at start", 1, (*storm).restartWrong}}, 1+len(s.faults)/5)...)
 	}
 	return s

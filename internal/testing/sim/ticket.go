@@ -14,7 +14,7 @@ func (w world) Ticket(asked *seampb.Ticket, moveOn bool, then func(*seampb.Ticke
 	text := w.name + " ticket " + to.name
 	answer := func(t *seampb.Ticket) {
 		c.travel(func() {
-			keepStep(c, KeepAnswer, text, func() { w.run(func() { then(t); w.advanceBy(c.now) }) })
+			c.keepStep(KeepAnswer, text, func() { w.run(func() { then(t); w.advanceBy(c.now) }) })
 		})
 	}
 	arrive := func() {
@@ -26,7 +26,7 @@ func (w world) Ticket(asked *seampb.Ticket, moveOn bool, then func(*seampb.Ticke
 			answer(to.sequencer.Issue(asked, c.TrueTime(), c.rnd.Uint64).Step.GetTicket())
 		})
 	}
-	w.run(func() { keepStep(c, KeepStep, text, func() { c.travel(arrive) }) })
+	w.run(func() { c.keepStep(KeepStep, text, func() { c.travel(arrive) }) })
 }
 
 func (co *Coordinator) chooseSequencer(moveOn bool) *Coordinator {

@@ -221,7 +221,7 @@ func (r recovering) Remind(reminder *seampb.Reminder, timeout time.Duration, the
 		return
 	}
 	to := c.txns.coordinators[id-1]
-	keepStep(c, KeepStep, r.name+" remind "+to.name, func() {
+	c.keepStep(KeepStep, r.name+" remind "+to.name, func() {
 		c.travel(func() {
 			if !to.alive() { // the connection is refused
 				c.travel(func() { end(false) })
@@ -257,7 +257,7 @@ func (co *Coordinator) send(request *seampb.Request, heard coordinator.Heard, th
 	c := co.c
 	text := fmt.Sprintf("%s %s %s", co.name, verbOf(request), cmp.Or(string(request.Key()), "-"))
 	if step := request.Write.GetStep(); step.Unlocks() {
-		observeUnlocks(c, step)
+		c.observeUnlocks(step)
 	}
 	if heard != nil {
 		request.Incarnation = new(uint64)
@@ -265,10 +265,10 @@ func (co *Coordinator) send(request *seampb.Request, heard coordinator.Heard, th
 	start := func() {
 		call := c.newCall(request, func(response *seampb.Response) {
 			c.clients.routes.Learn(response.Replica.GetRoute())
-			keepStep(c, KeepAnswer, text, func() { co.run(func() { then(response) }) })
+			c.keepStep(KeepAnswer, text, func() { co.run(func() { then(response) }) })
 		})
 		call.heard, call.wanted, call.deadline = heard, co.alive, c.now+stepLimit
-		if rule := stepRule(c, KeepFirstCopy, text); rule != nil {
+		if rule := c.stepRule(KeepFirstCopy, text); rule != nil {
 			first := request.CloneVT()
 			rule.held = append(rule.held, func() {
 				late := c.newCall(first, nil)
@@ -276,12 +276,12 @@ func (co *Coordinator) send(request *seampb.Request, heard coordinator.Heard, th
 				late.attempt()
 			})
 			call.attempts = 1
-			keepStep(c, KeepStep, co.name+" retry", call.attempt)
+			c.keepStep(KeepStep, co.name+" retry", call.attempt)
 			return
 		}
 		call.attempt()
 	}
-	co.run(func() { keepStep(c, KeepStep, text, start) })
+	co.run(func() { c.keepStep(KeepStep, text, start) })
 }
 
 // A txnCall is a coordinator.Caller.
@@ -413,8 +413,8 @@ func (t *txnCall) Done(own *coordinator.Transaction) {
 }
 
 // observeStep learns a batch's fate from its home's answer. One that has committed is kept there until its parts have been passed on.
-func observeStep(c *Cluster, step *seampb.SessionStep, reply *seampb.StepReply, node string) error {
-	if countAddLocks(c, reply); len(reply.Lost) > 0 && !c.txns.mayLose {
+func (c *Cluster) observeStep(step *seampb.SessionStep, reply *seampb.StepReply, node string) error {
+	if c.countAddLocks(reply); len(reply.Lost) > 0 && !c.txns.mayLose {
 		p, _ := steps.FirstPart(reply.Lost)
 		return fmt.Errorf("the part for %q has committed, and never applied", p.Key)
 	}
@@ -427,7 +427,7 @@ func observeStep(c *Cluster, step *seampb.SessionStep, reply *seampb.StepReply, 
 }
 
 // observeUnlocks learns it from whoever releases one of its locks.
-func observeUnlocks(c *Cluster, step *seampb.SessionStep) {
+func (c *Cluster) observeUnlocks(step *seampb.SessionStep) {
 	err := c.decide(step.Session, "an Unlock", func(b *sentBatch) (known, committed bool) {
 		for sent := range steps.Parts(step.Parts) {
 			for kept := range steps.Parts(b.Parts) {
@@ -459,7 +459,7 @@ func (c *Cluster) decide(s *seampb.Session, from string, fate func(*sentBatch) (
 }
 
 // doubtBatches is for the history of a copy of the cluster, or of its salvage, where any undecided batch may turn out to have committed.
-func doubtBatches(c *Cluster, h *oracle.History) *oracle.History {
+func (c *Cluster) doubtBatches(h *oracle.History) *oracle.History {
 	for _, b := range c.txns.undecided {
 		for i, a := range b.attempts {
 			a.Doubt(h, b.outcomes[i])

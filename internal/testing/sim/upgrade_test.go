@@ -96,7 +96,7 @@ func playUpgrade(seed uint64) error {
 			}
 		}
 	})
-	runStorm(c, newStorm(c, map[*identity]*disk.Disk{}), 12*time.Second)
+	c.runStorm(newStorm(c, map[*identity]*disk.Disk{}), 12*time.Second)
 
 	w := newWorkload(c)
 	w.valueBytes = 200
