@@ -284,7 +284,9 @@ func (x *ClusterSettings) GetAssignments() []string {
 type Policies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order. No two overlap, and no two that touch say the same.
-	Policies      []*Policy `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	Policies []*Policy `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	// The last expiry_id that was given, even if its policy is gone.
+	LastExpiryId  uint64 `protobuf:"varint,2,opt,name=last_expiry_id,json=lastExpiryId,proto3" json:"last_expiry_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *Policies) GetPolicies() []*Policy {
 	return nil
 }
 
+func (x *Policies) GetLastExpiryId() uint64 {
+	if x != nil {
+		return x.LastExpiryId
+	}
+	return 0
+}
+
 // Policy says how the ranges of a span are kept. A range begins at each of its bounds.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +346,9 @@ type Policy struct {
 	// The ranges keep a replica in this zone, and are led from it while that is well.
 	LeaderZone string `protobuf:"bytes,4,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
 	// Its keys are deleted once they have not been written for so many nanoseconds, unless that is 0. It needs cluster version 4.
-	ExpireAfter   int64 `protobuf:"varint,5,opt,name=expire_after,json=expireAfter,proto3" json:"expire_after,omitempty"`
+	ExpireAfter int64 `protobuf:"varint,5,opt,name=expire_after,json=expireAfter,proto3" json:"expire_after,omitempty"`
+	// It stays the same for as long as every key of the span has had an expiry. The cluster sets it.
+	ExpiryId      uint64 `protobuf:"varint,6,opt,name=expiry_id,json=expiryId,proto3" json:"expiry_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +414,13 @@ func (x *Policy) GetLeaderZone() string {
 func (x *Policy) GetExpireAfter() int64 {
 	if x != nil {
 		return x.ExpireAfter
+	}
+	return 0
+}
+
+func (x *Policy) GetExpiryId() uint64 {
+	if x != nil {
+		return x.ExpiryId
 	}
 	return 0
 }
@@ -1704,6 +1722,7 @@ type Ages_Span struct {
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	Marks         []*Ages_Mark           `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	ExpiryId      uint64                 `protobuf:"varint,4,opt,name=expiry_id,json=expiryId,proto3" json:"expiry_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1776,13 @@ func (x *Ages_Span) GetMarks() []*Ages_Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *Ages_Span) GetExpiryId() uint64 {
+	if x != nil {
+		return x.ExpiryId
+	}
+	return 0
 }
 
 type Ages_Mark struct {
@@ -1835,23 +1861,26 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"3\n" +
 	"\x0fClusterSettings\x12 \n" +
-	"\vassignments\x18\x01 \x03(\tR\vassignments\"7\n" +
+	"\vassignments\x18\x01 \x03(\tR\vassignments\"]\n" +
 	"\bPolicies\x12+\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x0f.seam.v1.PolicyR\bpolicies\"\x90\x01\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x0f.seam.v1.PolicyR\bpolicies\x12$\n" +
+	"\x0elast_expiry_id\x18\x02 \x01(\x04R\flastExpiryId\"\xad\x01\n" +
 	"\x06Policy\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1f\n" +
 	"\vleader_zone\x18\x04 \x01(\tR\n" +
 	"leaderZone\x12!\n" +
-	"\fexpire_after\x18\x05 \x01(\x03R\vexpireAfter\"\xd8\x01\n" +
+	"\fexpire_after\x18\x05 \x01(\x03R\vexpireAfter\x12\x1b\n" +
+	"\texpiry_id\x18\x06 \x01(\x04R\bexpiryId\"\xf5\x01\n" +
 	"\x04Ages\x12(\n" +
 	"\x05spans\x18\x01 \x03(\v2\x12.seam.v1.Ages.SpanR\x05spans\x12\x1a\n" +
-	"\brestored\x18\x02 \x01(\bR\brestored\x1aX\n" +
+	"\brestored\x18\x02 \x01(\bR\brestored\x1au\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12(\n" +
-	"\x05marks\x18\x03 \x03(\v2\x12.seam.v1.Ages.MarkR\x05marks\x1a0\n" +
+	"\x05marks\x18\x03 \x03(\v2\x12.seam.v1.Ages.MarkR\x05marks\x12\x1b\n" +
+	"\texpiry_id\x18\x04 \x01(\x04R\bexpiryId\x1a0\n" +
 	"\x04Mark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\"m\n" +

@@ -167,6 +167,7 @@ func (m *Policies) CloneVT() *Policies {
 		return (*Policies)(nil)
 	}
 	r := new(Policies)
+	r.LastExpiryId = m.LastExpiryId
 	if rhs := m.Policies; rhs != nil {
 		tmpContainer := make([]*Policy, len(rhs))
 		for k, v := range rhs {
@@ -193,6 +194,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.Replicas = m.Replicas
 	r.LeaderZone = m.LeaderZone
 	r.ExpireAfter = m.ExpireAfter
+	r.ExpiryId = m.ExpiryId
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -219,6 +221,7 @@ func (m *Ages_Span) CloneVT() *Ages_Span {
 		return (*Ages_Span)(nil)
 	}
 	r := new(Ages_Span)
+	r.ExpiryId = m.ExpiryId
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -830,6 +833,9 @@ func (this *Policies) EqualVT(that *Policies) bool {
 			}
 		}
 	}
+	if this.LastExpiryId != that.LastExpiryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -859,6 +865,9 @@ func (this *Policy) EqualVT(that *Policy) bool {
 		return false
 	}
 	if this.ExpireAfter != that.ExpireAfter {
+		return false
+	}
+	if this.ExpiryId != that.ExpiryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -899,6 +908,9 @@ func (this *Ages_Span) EqualVT(that *Ages_Span) bool {
 				return false
 			}
 		}
+	}
+	if this.ExpiryId != that.ExpiryId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1858,6 +1870,11 @@ func (m *Policies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastExpiryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExpiryId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Policies) > 0 {
 		for iNdEx := len(m.Policies) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Policies[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1902,6 +1919,11 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryId))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ExpireAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireAfter))
@@ -1966,6 +1988,11 @@ func (m *Ages_Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Marks) > 0 {
 		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
@@ -3219,6 +3246,9 @@ func (m *Policies) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LastExpiryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastExpiryId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3247,6 +3277,9 @@ func (m *Policy) SizeVT() (n int) {
 	if m.ExpireAfter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpireAfter))
 	}
+	if m.ExpiryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3270,6 +3303,9 @@ func (m *Ages_Span) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExpiryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4499,6 +4535,25 @@ func (m *Policies) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiryId", wireType)
+			}
+			m.LastExpiryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExpiryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4688,6 +4743,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryId", wireType)
+			}
+			m.ExpiryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4841,6 +4915,25 @@ func (m *Ages_Span) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryId", wireType)
+			}
+			m.ExpiryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8249,6 +8342,25 @@ func (m *Policies) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiryId", wireType)
+			}
+			m.LastExpiryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExpiryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8436,6 +8548,25 @@ func (m *Policy) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryId", wireType)
+			}
+			m.ExpiryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8583,6 +8714,25 @@ func (m *Ages_Span) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryId", wireType)
+			}
+			m.ExpiryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

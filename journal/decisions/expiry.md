@@ -53,7 +53,11 @@ A node takes two seconds off whatever it learns, which is more than its monotoni
 **The costs.** Keys that are there when a policy is set count as written then, where they used to go at once on a node that had been up long enough. Every key goes about three seconds later. While a policy exists, the first range logs an entry every one to five seconds.
 A restart of every node loses the outage, two seconds, and up to five that were not saved. The record has at most about 13 KiB and the spans' bounds, which is why only 64 spans may expire.
 
+**An expiry that is set again** used to take the marks of one that had been dropped, from the record or from a node that had missed the drop. Its keys were truly that old, but a mistake could not be undone as the manual promises.
+Each expiry now has an ID from a counter in the policies' record, and its marks carry that. `SetPolicies` gives it, so no caller can forget to: a policy keeps its ID only if one earlier policy covered it, and had an expiry.
+A timestamp would not do for the ID, since a mark from before the drop can have a later one. To begin anew at every change would be simpler, but then a longer expiry would keep keys for nearly twice its time.
+
 **The checks.** [The model](../../internal/testing/model/ages/doc.go) has 412,000 states, and 942,000 where no store stays up for the key's life. Each of its six guards is needed. A first version had both at once, and 12 million.
-The simulator keeps the marks with the store's own code and holds each verdict to the true time, but does not run the sweeper's transaction. The scenario `expiry` does, on real nodes.
+The simulator keeps the marks with the store's own code and holds each verdict to the true time, but does not run the sweeper's transaction. The scenario `expiry` does, on real nodes. `TestOneWrongClockDelaysNoExpiry` bounds the other side, in simulated time: beside a clock that is a month off either way, every node calls a key of two minutes due within 10.1 s more.
 At full size it restarts all three twelve times, with a life of 10 s and one clock a year off. In one run 3,684 keys expired while no node had been up that long, and the youngest was 15 s old.
 With the marks left out of the sweeper's test, it failed: a key went within 5.4 s of its put. That run had a second writer, which was not needed and is gone.

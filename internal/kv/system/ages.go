@@ -14,6 +14,7 @@ import (
 // A key's timestamp cannot say how old it is, since the clock that gave it may have been any way behind. A mark can: "this span
 // was read at that timestamp at least so long ago", so no write that was sent since has one as early (R72).
 // That stays true for ever. So marks may be saved and learned by anyone, late, twice or never, and what is lost costs only time.
+// A mark serves only the expiry under which it was made, so that keys count as written when one is set, whatever their span had before.
 
 // AgesKey is their record, which every node polls for.
 const AgesKey = "ages"
@@ -70,12 +71,12 @@ func (m *Marks) Learn(c *Copy, witnessed time.Duration) {
 	for _, p := range policies {
 		t := &track{Policy: p, spacing: max(time.Duration(p.ExpireAfter)/time.Duration(min(max(allMarks/len(policies), 1), mostMarks)), leastSpacing)}
 		for _, known := range old {
-			if known.Span().Covers(p.Span()) {
+			if known.ExpiryId == p.ExpiryId && known.Span().Covers(p.Span()) {
 				t.marks = append(t.marks, known.marks...)
 			}
 		}
 		for _, saved := range c.Ages.GetSpans() {
-			if c.Ages.Restored == c.Restored && (keys.Span{Start: saved.Start, End: saved.End}).Covers(p.Span()) {
+			if c.Ages.Restored == c.Restored && saved.ExpiryId == p.ExpiryId && (keys.Span{Start: saved.Start, End: saved.End}).Covers(p.Span()) {
 				for _, k := range saved.Marks {
 					t.marks = append(t.marks, markOf(k.Closed, time.Duration(k.Age), witnessed))
 				}
@@ -145,7 +146,7 @@ func (m *Marks) Save(witnessed time.Duration) *seampb.SystemUpdate {
 	}
 	ages, every := &seampb.Ages{Restored: m.of.Restored && len(m.tracks) > 0}, saveEvery
 	for _, t := range m.tracks {
-		saved := &seampb.Ages_Span{Start: t.Start, End: t.End}
+		saved := &seampb.Ages_Span{Start: t.Start, End: t.End, ExpiryId: t.ExpiryId}
 		for _, k := range t.marks {
 			saved.Marks = append(saved.Marks, &seampb.Ages_Mark{Closed: k.closed, Age: int64(max(witnessed-k.born, 0))})
 		}

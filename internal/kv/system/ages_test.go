@@ -148,3 +148,46 @@ func TestRecordOfAgesIsSmallAndGoesWithThePolicies(t *testing.T) {
 		t.Error("the record outlasts the policies, or is still being written")
 	}
 }
+
+// Neither the store nor the record may have seen the time between, in which some of the span had no expiry.
+func TestExpiryThatIsSetAgainBeginsAnew(t *testing.T) {
+	for _, gap := range []time.Duration{0, 2 * time.Second, time.Hour} {
+		for _, dropped := range [][2]string{{"a", "d"}, {"b", "c"}, {"", ""}} {
+			for _, story := range []string{"runs", "is paused", "restarts"} {
+				m := &marking{t: t}
+				_ = m.expire("a", "d", time.Hour)
+				m.run(3 * time.Hour / 2)
+				if _ = m.expire(dropped[0], dropped[1], 0); story == "runs" {
+					m.run(gap)
+				} else {
+					m.now, m.witnessed = m.now+gap, m.witnessed+gap
+				}
+				if _ = m.expire("a", "d", time.Minute); story == "restarts" {
+					m.restart()
+				}
+				t.Log(gap, dropped, story)
+				m.run(time.Minute)
+				m.expect("b", m.now, m.now)
+				m.run(15 * time.Second)
+				m.expect("b", time.Minute, time.Minute+15*time.Second)
+			}
+		}
+	}
+}
+
+// The two halves of a policy keep its expiry's ID.
+func TestMarksOfOneHalfServeNoOtherKeys(t *testing.T) {
+	m := &marking{t: t}
+	_ = m.expire("b", "d", time.Minute)
+	whole := m.copy()
+	_ = m.expire("c", "d", 30*time.Second)
+	m.run(10 * time.Second)
+	m.marks.Add(keys.Span{Start: []byte("b"), End: []byte("c")}, int64(time.Hour), m.witnessed+time.Minute)
+	m.records, _ = m.records.Apply(m.marks.Save(m.witnessed + time.Minute))
+	for _, c := range []*Copy{m.copy(), whole} {
+		m.marks.Learn(c, m.witnessed)
+		if closed := m.marks.Outlived([]byte("c"), m.witnessed+time.Hour); closed > int64(m.now) {
+			t.Errorf("a read of other keys has marked c at %d", closed)
+		}
+	}
+}

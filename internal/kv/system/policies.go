@@ -145,9 +145,26 @@ func (ps Policies) Without(span keys.Span) (Policies, error) {
 	return ps.Edit(span, Clear), nil
 }
 
-// SetPolicies returns the put that replaces all the policies.
+// SetPolicies returns the put that replaces all the policies. An expiry keeps its ID, and so its keys' ages, only if one policy had given all its keys one (R72).
 func (c *Copy) SetPolicies(ps Policies) (*seampb.SystemUpdate_Put, error) {
-	record := wire.Encode(&seampb.Policies{Policies: ps})
+	next := new(seampb.Policies)
+	if err := next.UnmarshalVT(c.Records.Get(PoliciesKey)); err != nil {
+		return nil, err
+	}
+	next.Policies = nil
+	for _, p := range ps {
+		p = p.CloneVT()
+		if old := c.Policies.within(p.Span()); p.ExpireAfter == 0 {
+			p.ExpiryId = 0
+		} else if len(old) == 1 && old[0].ExpireAfter > 0 && old[0].Span().Covers(p.Span()) {
+			p.ExpiryId = old[0].ExpiryId
+		} else {
+			next.LastExpiryId++
+			p.ExpiryId = next.LastExpiryId
+		}
+		next.Policies = append(next.Policies, p)
+	}
+	record := wire.Encode(next)
 	if len(record) > MaxPolicyBytes {
 		return nil, ErrTooManyPolicies
 	} else if len(ps.expiring()) > MaxExpiries {

@@ -7,7 +7,6 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client/scan"
 	"github.com/seamkv/seam/internal/kv/system"
-	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // FirstExpirySeed and the billion seeds after it have policies by which keys expire, mostly beside a wrong clock.
@@ -47,17 +46,16 @@ func (w *workload) startExpiry() {
 		c.ages = ageWatch{puts: map[string][]*stamped{}, verdicts: map[string][]verdict{}}
 	}
 	c.ages.storm = w
-	set := func(span keys.Span, life time.Duration) {
-		c.changeRecord(system.PoliciesKey, func(state *system.Copy) []byte {
-			return wire.Encode(&seampb.Policies{Policies: state.Policies.Edit(span, func(p *seampb.Policy) { p.ExpireAfter = int64(life) })})
-		}, func(bool) {})
-	}
-	set(keys.Span{}, c.between(time.Second, longestLifetime))
+	c.setExpiry(keys.Span{}, c.between(time.Second, longestLifetime))
 	w.repeat(time.Second, func() {
 		if start, end := w.span(); c.chance(0.125) {
-			set(keys.Span{Start: start, End: end}, pick(c, 0, time.Second, c.between(time.Second, longestLifetime)))
+			c.setExpiry(keys.Span{Start: start, End: end}, pick(c, 0, time.Second, c.between(time.Second, longestLifetime)))
 		}
 	})
+}
+
+func (c *Cluster) setExpiry(span keys.Span, life time.Duration) {
+	c.editPolicies(span, func(p *seampb.Policy) { p.ExpireAfter = int64(life) }, func(bool) {})
 }
 
 func (c *Cluster) notePut(call *Call) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/system"
@@ -75,9 +76,16 @@ func (c *Cluster) SetReplicas(n int, then func(done bool)) {
 // SetPolicy is "seam policy set" with both flags, and drops the span's policies if it says nothing.
 func (c *Cluster) SetPolicy(policy *seampb.Policy, then func(done bool)) {
 	c.Logf("policy%s", fields(policy))
+	c.editPolicies(policy.Span(), func(p *seampb.Policy) { p.Replicas, p.LeaderZone = policy.Replicas, policy.LeaderZone }, then)
+}
+
+func (c *Cluster) editPolicies(span keys.Span, change func(*seampb.Policy), then func(done bool)) {
 	c.changeRecord(system.PoliciesKey, func(state *system.Copy) []byte {
-		edited := state.Policies.Edit(policy.Span(), func(p *seampb.Policy) { p.Replicas, p.LeaderZone = policy.Replicas, policy.LeaderZone })
-		return wire.Encode(&seampb.Policies{Policies: edited})
+		put, err := state.SetPolicies(state.Policies.Edit(span, change))
+		if err != nil {
+			c.Failf("the policies cannot be set: %v", err)
+		}
+		return put.GetValue()
 	}, then)
 }
 
