@@ -186,7 +186,7 @@ With four keepers, two in each zone, a reboot needs three, and outlasts any one 
 | Only beside the blank counter (`homeIsMarked`). | Two processes share an incarnation. |
 | And only that of this very stop (`markNamesStop`). | An image of an earlier stop takes the half that its own start left. |
 
-With every rule in, two keepers are safe in 286,866 states. Four were not searched, and rest on the same arithmetic. The counter tells stops apart by its count, so a run that has made no sync makes one before it stops.
+With every rule in, two keepers are safe in 286,866 states. [Four have since been searched too](../reviews/attack-on-the-name-of-a-stop.md). The counter tells stops apart by its count, so a run that has made no sync makes one before it stops.
 
 A node takes three keepers if no other zone or machine has two of them, and otherwise four if none has three. If it can have neither, and a peer outside its own zone has stopped cleanly, it keeps its counter.
 The first version asked for a whole third zone to have stopped. A test of 2,400 random orders refuted that at once: zones need not stop one after another.

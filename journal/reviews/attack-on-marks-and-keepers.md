@@ -3,7 +3,7 @@
 A second reader, a model that had not written the code, attacked [expiry by marks](../decisions/expiry.md) (f25c05b9), [four keepers](../decisions/farewells.md) (fa35ef2b, d116a059),
 removal beside a lost range (b7caba20), [the fix for racing backups](../bugs/race-vouched-for-its-rival.md) (d581d4e6) and [the cursors' size limit](../decisions/cursors.md) (680793e9).
 
-It found no way to delete a key that is younger than its policy. It found three narrow gaps, and **only the first is fixed**.
+It found no way to delete a key that is younger than its policy. It found three narrow gaps, and all are now fixed: [the first](attack-on-the-name-of-a-stop.md), [the second](../decisions/expiry.md#marks-of-age) and [the third](../bugs/race-vouched-for-its-rival.md#the-second-fix).
 
 ## What it found
 
@@ -26,7 +26,7 @@ The disk lacks the writes of step 2, and counts in full. With three keepers the 
 A throwaway test showed that two claims beside equal counters both get a proof from disjoint halves. The rest was only read.
 A remedy is a mark that `Store` never passes through and that names the stop, such as a hash of the tokens in a word of its own. An even number of keepers would then be as safe as the model says.
 
-The counter now has such a word. It holds the incarnation that stopped, and every `Store` clears it first. With the count, that names one stop. The mutant is `stop-known-by-its-count`. No second reader has seen the fix.
+The counter now has such a word. It holds the incarnation that stopped, and every `Store` clears it first. With the count, that names one stop. The mutant is `stop-known-by-its-count`. [A second reader](attack-on-the-name-of-a-stop.md) could not break it.
 
 ### 2. A policy that is dropped and set again can keep its old ages
 

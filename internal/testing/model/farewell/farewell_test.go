@@ -17,7 +17,8 @@ func run(t *testing.T, trials []trial) {
 var (
 	oneKeeper    = scenario{stoppers: "B", keepers: "C", crashers: "BC", victims: "B", tornImages: true, budget: budget{stops: 2, crashes: 1, images: 1, restores: 1, holds: 1}}
 	threeKeepers = scenario{stoppers: "B", keepers: "ACD", crashers: "BC", victims: "B", budget: budget{stops: 1, crashes: 1, images: 1, restores: 1}}
-	// Two keepers stand for four, for which there is no room: one is half of them, and both are most.
+	fourKeepers  = scenario{stoppers: "B", keepers: "ACDE", crashers: "B", victims: "B", budget: budget{stops: 1, crashes: 1, images: 1, restores: 1}}
+	// Two keepers stand for four where the bounds are wider: one is half of them, and both are most.
 	twoKeepers = scenario{stoppers: "B", keepers: "AC", crashers: "BC", victims: "B", budget: budget{stops: 2, crashes: 1, images: 1, restores: 1}}
 	oldKeeper  = scenario{stoppers: "B", keepers: "C", victims: "BC", budget: budget{stops: 1, images: 2, restores: 2}}
 	eachOther  = scenario{stoppers: "BC", keepers: "BC", victims: "BC", budget: budget{stops: 2, images: 2, restores: 2}}
@@ -32,6 +33,7 @@ func TestNoOldDiskCounts(t *testing.T) {
 		{"one keeper", oneKeeper, none},
 		{"three keepers", threeKeepers, none},
 		{"two keepers", twoKeepers, none},
+		{"four keepers", fourKeepers, none},
 		{"a keeper that is restored", oldKeeper, none},
 		{"two that keep for each other", eachOther, none},
 	})
@@ -45,6 +47,9 @@ func TestNoOldDiskCountsInWiderBounds(t *testing.T) {
 		{"one keeper", scenario{stoppers: "B", keepers: "C", crashers: "BC", victims: "B", tornImages: true, budget: budget{stops: 2, crashes: 2, images: 1, restores: 2, holds: 1}}, none},
 		{"three keepers and a late message", scenario{stoppers: "B", keepers: "ACD", crashers: "BC", victims: "B", budget: budget{stops: 1, crashes: 1, images: 1, restores: 1, holds: 1}}, none},
 		{"three keepers, and one restored", scenario{stoppers: "B", keepers: "ACD", victims: "BC", budget: budget{stops: 1, images: 2, restores: 2}}, none},
+		{"four keepers and two restores", scenario{stoppers: "B", keepers: "ACDE", crashers: "B", victims: "B", budget: budget{stops: 1, crashes: 1, images: 1, restores: 2}}, none},
+		{"four keepers, of which one crashes", scenario{stoppers: "B", keepers: "ACDE", crashers: "BC", victims: "B", budget: budget{stops: 1, crashes: 1, images: 1, restores: 1}}, none},
+		{"four keepers and two stops", scenario{stoppers: "B", keepers: "ACDE", victims: "B", budget: budget{stops: 2, images: 1, restores: 1}}, none},
 		{"three keepers and two stops", scenario{stoppers: "B", keepers: "ACD", victims: "B", budget: budget{stops: 2, images: 1, restores: 1}}, none},
 	})
 }
@@ -76,6 +81,7 @@ func TestEachMistakeIsCaught(t *testing.T) {
 		{"stopping draws none", without(stoppingDrawsNone, allRestart), cannotContinue},
 		{"half at home", without(halfAtHome, halfLost), cannotContinue},
 		{"home is marked", without(homeIsMarked, twoKeepers), twoProcesses},
+		{"home is marked, of four", without(homeIsMarked, fourKeepers), twoProcesses},
 		{"mark names stop", without(markNamesStop, twoKeepers), oldDisk},
 	})
 	if missing := (endOfRules - 1) &^ tried; missing != 0 {
@@ -92,6 +98,7 @@ func TestCleanStopKeepsItsIncarnation(t *testing.T) {
 		{"of three, a rolling reboot beside a dead one", scenario{stoppers: "BC", keepers: "ABC", dead: "A", inTurn: true, live: true, budget: budget{stops: 4}}, none},
 		{"all restart their processes beside a dead one", allRestart, none},
 		{"a restart of the process, with half of the keepers lost", halfLost, none},
+		{"the same with four keepers", scenario{stoppers: "B", keepers: "ACDE", mortals: "AC", noReboots: true, live: true, budget: budget{stops: 1, deaths: 2}}, none},
 		{"a keeper's process crashes", scenario{stoppers: "B", keepers: "C", crashers: "C", noReboots: true, live: true, budget: budget{stops: 2, crashes: 2}}, none},
 	})
 }
@@ -108,12 +115,12 @@ func TestLimitsAreReal(t *testing.T) {
 // The design that lost keeps one token in the first range.
 func TestTokenInTheFirstRange(t *testing.T) {
 	run(t, []trial{
-		{"is safe for one of its voters", scenario{stoppers: "B", keepers: "E", firstRangeVoters: "ABC", crashers: "B", mortals: "A", victims: "B", tornImages: true,
+		{"is safe for one of its voters", scenario{stoppers: "B", keepers: "F", firstRangeVoters: "ABC", crashers: "B", mortals: "A", victims: "B", tornImages: true,
 			budget: budget{stops: 2, crashes: 1, deaths: 1, images: 1, restores: 1, holds: 1}}, none},
-		{"is unsafe if it is rolled back", scenario{stoppers: "B", keepers: "E", firstRangeVoters: "ACD", victims: "BE", budget: budget{stops: 1, images: 2, restores: 2}}, twoProcesses},
-		{"serves a bystander through a death", scenario{stoppers: "B", keepers: "E", firstRangeVoters: "ACD", mortals: "ACD", live: true, budget: budget{stops: 2, deaths: 1}}, none},
-		{"fails a bystander without a quorum", scenario{stoppers: "B", keepers: "E", firstRangeVoters: "ACD", mortals: "AC", live: true, budget: budget{stops: 1, deaths: 2}}, cannotContinue},
-		{"fails one of three voters beside a dead one", scenario{stoppers: "B", keepers: "E", firstRangeVoters: "ABC", dead: "A", live: true, budget: budget{stops: 1}}, cannotContinue},
-		{"serves when all restart their processes", scenario{stoppers: "ABC", keepers: "E", firstRangeVoters: "ABC", noReboots: true, live: true, budget: budget{stops: 3}}, none},
+		{"is unsafe if it is rolled back", scenario{stoppers: "B", keepers: "F", firstRangeVoters: "ACD", victims: "BF", budget: budget{stops: 1, images: 2, restores: 2}}, twoProcesses},
+		{"serves a bystander through a death", scenario{stoppers: "B", keepers: "F", firstRangeVoters: "ACD", mortals: "ACD", live: true, budget: budget{stops: 2, deaths: 1}}, none},
+		{"fails a bystander without a quorum", scenario{stoppers: "B", keepers: "F", firstRangeVoters: "ACD", mortals: "AC", live: true, budget: budget{stops: 1, deaths: 2}}, cannotContinue},
+		{"fails one of three voters beside a dead one", scenario{stoppers: "B", keepers: "F", firstRangeVoters: "ABC", dead: "A", live: true, budget: budget{stops: 1}}, cannotContinue},
+		{"serves when all restart their processes", scenario{stoppers: "ABC", keepers: "F", firstRangeVoters: "ABC", noReboots: true, live: true, budget: budget{stops: 3}}, none},
 	})
 }

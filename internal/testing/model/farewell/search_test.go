@@ -16,7 +16,7 @@ type scenario struct {
 	// stoppers may stop cleanly and keepers be asked for tokens. crashers may crash, mortals die
 	// for good, and victims be imaged, and then restored or started twice. The dead never run.
 	stoppers, keepers, crashers, mortals, victims, dead string
-	// firstRangeVoters are the stores that E needs a quorum of. To restore E is to roll all of them back.
+	// firstRangeVoters are the stores that F needs a quorum of. To restore F is to roll all of them back.
 	firstRangeVoters string
 	budget
 	tornImages, noReboots bool
@@ -90,7 +90,7 @@ type trail struct {
 }
 
 func (t *trail) String() string {
-	names := [...]string{"A", "B", "C", "D", "the first range", "the other machine"}
+	names := [...]string{"A", "B", "C", "D", "E", "the first range", "the other machine"}
 	var texts []string
 	for ; t != nil; t = t.parent {
 		texts = append(texts, strings.NewReplacer("$n", names[t.move.n], "$k", names[t.move.k]).Replace(t.move.text))

@@ -2,11 +2,11 @@ package farewell
 
 import "math/bits"
 
-// Each of the stores A to D has a machine. E is the first range, in the scenarios of the design
+// Each of the stores A to E has a machine. F is the first range, in the scenarios of the design
 // that keeps the token there. A further machine can start an image beside its original.
 const (
-	firstRange = 4
-	maxStores  = 5
+	firstRange = 5
+	maxStores  = 6
 	spare      = maxStores
 )
 
