@@ -290,6 +290,47 @@ func TestSalvageKeepsTheWritesBehindABadPage(t *testing.T) {
 	}
 }
 
+// As "a merge" above, but the first node has freed the right half's log. So the third cannot be brought through the merge.
+func TestSalvageOwnsUpToWhatAMergedRangesFreedLogCosts(t *testing.T) {
+	t.Parallel()
+	const size = 16 << 10
+	w := newWreck(t)
+	w.write(0, 40, 1, size)
+	w.Stop(2)
+	hasFirstMerge := func(path string) bool {
+		content, _ := os.ReadFile(path)
+		return bytes.Contains(content, blobOf(30, 3, 1<<10))
+	}
+	for round := 3; round == 3 || slices.ContainsFunc(filesOf(w.Dir(0), "log/*"), hasFirstMerge); round++ { // each leaves more garbage
+		if round > 100 {
+			t.Fatal("the right half's log is never freed")
+		}
+		must(t, w.kv.Split(t.Context(), statementKey(5)))
+		w.write(30, 35, round, 1<<20)
+		_, err := w.kv.Merge(t.Context(), statementKey(0))
+		must(t, err)
+		w.awaitApplied(0)
+	}
+	w.Restart(0)
+	w.Stop(0)
+	flipBeyondParity(t, w.Dir(0), blobOf(10, 1, size))
+	w.Restart(0)
+	eventually(t, "the second node to lead", func() bool { return w.kv.TransferLeader(briefly(t), statementKey(10), w.Node(1).StoreID()) == nil })
+	w.write(10, 11, 2, size)
+	w.write(20, 50, 2, size)
+	w.Stop(1)
+	w.salvage(0)
+	w.Restart(2)
+	result, lost := w.salvage(2, 0)
+	for _, key := range lost {
+		owned := slices.ContainsFunc(result.Sources, func(s *salvage.Source) bool { return s.Doubtful() && s.Span().Contains([]byte(key)) })
+		if !owned || key < string(statementKey(7)) || key > string(statementKey(13)) {
+			t.Errorf("it lost %s, which is far from the bad page, or in no doubtful span (%v)", key, owned)
+		}
+	}
+	t.Log("it lost", lost)
+}
+
 // awaitApplied waits until a node has applied all that was written.
 func (w *wreck) awaitApplied(node int) {
 	for _, key := range []int{0, 10} {

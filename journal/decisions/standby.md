@@ -41,6 +41,14 @@ The command has no state, so any number may run, and an alert fires if none does
 
 Nothing fences it. A mark in the place could stop its backup, but not its writes. To stop those, it would have to hold a lease from the place, and would then fail whenever the place did.
 
+**Can a program that follows the guide get a wrong answer?** Only if it reaches the old cluster after the opening. The guide used to allow that in two ways: it asked for the old nodes to be stopped or cut off, which nobody can do to a region that is out of reach, and it let the old names be moved to the new nodes.
+Its steps can now always be taken: stop the clients, and restart them with new names only. No node of one cluster tells a client of the other's, since the two have different IDs and share nothing but the place.
+
+| fence | why it was not built |
+| --- | --- |
+| `seam open` leaves a mark, and the old cluster ends when its job sees that | A rehearsal of the switch would end the real cluster. And a region that returns serves for seconds before its job looks, or for good if the place is lost, so the guide's steps would still be needed. |
+| `seam open` refuses while the place still grows | It would catch only an old cluster that is well and reaches the place, and would refuse each rehearsal. The command warns of that. |
+
 ## Measured
 
 The targets were 10 s behind at 150,000 writes a second, and a minute to open. [The manual](../../docs/failures.md#most-of-a-cluster-is-lost) has the method. The last column is how long the 32 cores waited for their host.

@@ -2137,7 +2137,7 @@ A second reader, which wrote none of these changes, read every change since 9140
 | `TestImportKeepsItsValuesApartWithinItsRoom` | Its small values went from 164 to 512 bytes, so those that now stay in tables were not held to the room. That was not listed. | It has both sizes. |
 | `TestKeysExpireAndNeverEarly` | The same writes were spread over five times as long, so fewer met a deletion. | It has five times the writers, and passed 20 runs on crowded cores. |
 | The standby's storm | It deleted its own puts unseen. One that had applied while the cluster was closed, with its answer refused or lost, went unnoticed. | Each must have been created after the first request to open. Answers during the opening itself are still not judged. |
-| `TestNothingExpiresWhenASlowClockIsOutvoted` | Its last part also required that an hour's life ends within minutes of the hour, beside an outvoted clock. | **Still weaker.** The storms hold the marks to "never early", but set no limit on lateness beside a wrong clock. |
+| `TestNothingExpiresWhenASlowClockIsOutvoted` | Its last part also required that an hour's life ends within minutes of the hour, beside an outvoted clock. | **Still weaker.** The storms hold the marks to "never early", but set no limit on lateness beside a wrong clock. `TestOneWrongClockDelaysNoExpiry` has since given that back. |
 
 The others:
 
@@ -2168,10 +2168,12 @@ The others:
 | `TestSalvageKeepsTheWritesBehindABadPage`, "a merge" | It writes 8 MiB more before the split. Its faults and its checks are the same. | It needs the log of a range that has been merged away, which lasts only until its file is freed. A tick of upkeep soon after a restart freed it in 6 of 48 crowded runs, and in 9 of 36 at 9140bf3d. With more live entries the file stays, and 42 of 42 passed. |
 
 In the failing runs no survivor had any entry of the right half. The salvage then could not bring the third replica through the merge, gave an older value for the key on the bad page, and marked every span as in doubt.
-That is true to its promise, but less than it could do: the key's last put was in a log that it could read. No test has that case now.
+That is true to its promise, but less than it could do: the key's last put was in a log that it could read. `TestSalvageOwnsUpToWhatAMergedRangesFreedLogCosts` now has that case: it writes until the log is gone, and requires that only the bad page's keys are lost, each in a span that is in doubt.
 
-## An archived place of which the cluster has no record
+## Archived places, the standby and the marks
 
 | test | change | why |
 | --- | --- | --- |
 | `TestArchivedManifestIsJudgedByItsName` | Its two rows now give the cluster a record of the oldest manifest. A third has none, and must be refused. | It required a new job to accept an archived manifest that nothing vouched for, behind an archived one of its own. That is just what [a lost race](../bugs/race-vouched-for-its-rival.md) leaves. |
+| The standby's storms | The reads and deletes that follow the opening now fail the run if they get an error. | An error read as an absent key, which is what the check wanted to see. |
+| `TestMarksServeOnlyTheKeysThatWereRead` | Unchanged, but two of its mutants now name `TestMarksOfOneHalfServeNoOtherKeys`. | A span that has grown now has another expiry's ID, which hid them. |

@@ -273,10 +273,10 @@ func (c *Cluster) standByInStorm(place *growingPlace) {
 	}
 	for _, key := range c.config.Keys {
 		read := &seampb.Request{Read: &seampb.Read{Key: []byte(key + knocked)}}
-		if item := c.unjudged(read, progressLimit, nil).Wait().Item; item != nil && item.Created < s.closedUntil {
+		if item := c.answered(read).Item; item != nil && item.Created < s.closedUntil {
 			c.Failf("a put applied before %d, while the standby was closed: %v", s.closedUntil, item)
 		}
-		c.unjudged(mutate(key+knocked, &seampb.Mutation{Kind: seampb.Mutation_DELETE}), progressLimit, nil).Wait()
+		c.answered(mutate(key+knocked, &seampb.Mutation{Kind: seampb.Mutation_DELETE}))
 	}
 	c.requireImage(place.Bucket, opened.Record.Through)
 	c.Settle()
@@ -305,10 +305,9 @@ func (c *Cluster) requireImage(b backup.Bucket, at int64) {
 	c.requireItems(items)
 	got, forgotten := map[string]int64{}, int64(0)
 	read := &seampb.Read{Mode: seampb.Read_AT, Shape: seampb.Read_CHANGES, Confirmed: true, Changes: &seampb.ChangesQuery{Records: true}}
-	for read.Timestamp = c.unjudged(mutate("\xff", &seampb.Mutation{Kind: seampb.Mutation_DELETE}), progressLimit, nil).Wait().Timestamp; read != nil && c.err == nil; {
-		response := c.unjudged(&seampb.Request{Read: read.CloneVT()}, progressLimit, nil).Wait()
+	for read.Timestamp = c.answered(mutate("\xff", &seampb.Mutation{Kind: seampb.Mutation_DELETE})).Timestamp; read != nil && c.err == nil; {
+		response := c.answered(&seampb.Request{Read: read.CloneVT()})
 		if response.Error != nil {
-			c.Failf("the records cannot be read: %s", response.Error.Message)
 			return
 		}
 		for _, r := range response.Changes.Records {
@@ -324,6 +323,15 @@ func (c *Cluster) requireImage(b backup.Bucket, at int64) {
 	if !maps.Equal(got, want.records) {
 		c.Failf("as of %d the cluster has the records %v, and the files have %v", at, got, want.records)
 	}
+}
+
+// answered fails the run if a request to the opened standby gets an error, which would otherwise read as an absent key.
+func (c *Cluster) answered(request *seampb.Request) *seampb.Response {
+	response := c.unjudged(request, progressLimit, nil).Wait()
+	if response.Error != nil {
+		c.Failf("the opened standby fails%s: %s", fields(request), response.Error.Message)
+	}
+	return response
 }
 
 func mutate(key string, m *seampb.Mutation) *seampb.Request {
