@@ -37,7 +37,10 @@ func (n *Node) placeLog() (lock io.Closer, err error) {
 			return nil, fmt.Errorf("--log-dir: %w", err)
 		}
 	case err != nil:
-		return nil, fmt.Errorf("its log is in %s, and not in --log-dir: move that folder to %s, and link it with \"ln -s %[2]s %[1]s\"", link, filepath.Join(n.cfg.LogDir, newLogName()))
+		if target, err = filepath.Abs(filepath.Join(n.cfg.LogDir, newLogName())); err != nil { // a relative link would start from the store
+			return nil, err
+		}
+		return nil, fmt.Errorf("its log is in %s, and not in --log-dir: move that folder to %s, and link it with \"ln -s %[2]s %[1]s\"", link, target)
 	case !filepath.IsAbs(target):
 		target = filepath.Join(filepath.Dir(link), target)
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,27 @@ func TestNewNodeRefusesALogDirThatIsMissing(t *testing.T) {
 		t.Fatalf("it started with %v, and the folder is absent: %v", err, absent)
 	}
 	must(t, os.Mkdir(cfg.LogDir, 0o700))
+	n, err = node.Start(cfg)
+	must(t, err)
+	n.Close()
+}
+
+func TestLogMovesToARelativeLogDirAsTheRefusalSays(t *testing.T) {
+	t.Parallel()
+	cfg := node.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Insecure: true, Logger: slog.New(slog.DiscardHandler)}
+	must(t, os.MkdirAll(filepath.Join(cfg.Dir, "store", "log"), 0o700))
+	cfg.LogDir = filepath.Join(strings.Repeat("../", 32), t.TempDir())
+	n, err := node.Start(cfg)
+	if err == nil {
+		n.Close()
+		t.Fatal("it started with its log in the store")
+	}
+	ln := regexp.MustCompile(`"ln -s (\S+) (\S+)"`).FindStringSubmatch(err.Error())
+	if ln == nil || !filepath.IsAbs(ln[1]) {
+		t.Fatalf("the refusal has no link that works from the store: %v", err)
+	}
+	must(t, os.Rename(ln[2], ln[1]))
+	must(t, os.Symlink(ln[1], ln[2]))
 	n, err = node.Start(cfg)
 	must(t, err)
 	n.Close()

@@ -73,7 +73,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("txn_batches_total", "Batches of transactions that this node's coordinator has committed.", coordinated.Batches)
 	s.counter("txn_contended_total", "Transactions that this node sent back to go to the first coordinator, since one of their keys was contended.", coordinated.Contended)
 	s.counter("txn_tickets_total", "Tickets that this node's coordinator was given, for batches with add locks.", coordinated.Tickets)
-	s.counter("txn_tickets_missed_total", "Times that it asked for one, and had no answer in time.", coordinated.MissedTickets)
+	s.counter("txn_tickets_missed_total", "Times that this node's coordinator asked for a ticket, and had no answer in time.", coordinated.MissedTickets)
 	s.counter("txn_stood_back_total", "Times that a transaction gave up locks to wait for another.", coordinated.StoodBack)
 	s.counter("txn_wrong_guesses_total", "Times that a transaction waited another round for the lock of a computed key.", coordinated.WrongGuesses)
 	s.counter("txn_sessions_lost_total", "Sessions that this node's coordinator had to give up.", coordinated.LostSessions)

@@ -55,8 +55,12 @@ The README, `make demo`, the packages' examples and the commands of the guides t
 
 - The steps to build against a checkout lacked `go mod tidy`, and so failed.
 - A transfer whose request ID lay outside its certificate's prefixes was refused with a message about keys, although all its keys were allowed. It now names the ID.
+- With a relative `--log-dir`, the `ln -s` that a node prints for moving its log made a link to nothing. The node then refused to start, and lost nothing.
+- The help of `--http` did not say that it takes writes, and that of `--log-dir` still described two syncs.
 - A revoked certificate gave only "tls: bad certificate".
 - `seam backup --follow --detach` did not say that the backup goes on. The first fix said so on standard error, and three tests failed, since a command that succeeds writes nothing there.
 - The limits said that a cursor has no limit in bytes, which it had gained. The README and the guide to feeds gave different delays for a feed.
 
-The steps for systemd, LUKS, Docker, Kubernetes and Amazon's S3 were not run.
+Two stumbles are left. `seam init` with a `--timeout` of 8 s or less says only "no answer in time", where the default names the node that is missing. And a command with a revoked certificate may report a broken pipe, if the node hangs up first.
+
+A test now checks that every command and flag in the guides exists. The steps for systemd, LUKS, Docker, Kubernetes and Amazon's S3 were not run.

@@ -281,7 +281,7 @@ func (c *Client) routesOf(ctx context.Context, span keys.Span) (*seampb.RoutesRe
 // Plain words a client's account of a failed connection for an operator, and leaves
 // any other message as it is.
 func Plain(message string) string {
-	const badCertificate, refusedCertificate = "remote error: tls: bad certificate", "the node refuses this certificate, which may be revoked or expired"
+	const badCertificate, refusedCertificate = "remote error: tls: bad certificate", "the node refuses this certificate, which may be revoked, expired or from another authority"
 	before, reason, ok := strings.Cut(message, "connection error: desc = ")
 	switch {
 	case !ok: // the Go client's words, if any
@@ -293,8 +293,10 @@ func Plain(message string) string {
 		reason = "connection refused"
 	case strings.Contains(reason, "does not look like a TLS handshake"):
 		reason = "the node does not use TLS: use --insecure"
+	case strings.Contains(reason, badCertificate):
+		reason = refusedCertificate
 	case strings.Contains(reason, "error reading server preface") && !strings.Contains(reason, "tls:"):
 		reason = "the node hung up: if it uses TLS, use --certs"
 	}
-	return before + strings.NewReplacer("transport: ", "", `"`, "", `\`, "", badCertificate, refusedCertificate).Replace(reason)
+	return before + strings.NewReplacer("transport: ", "", `"`, "", `\`, "").Replace(reason)
 }
