@@ -198,7 +198,7 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 		if deletedFrom == 0 {
 			image, err = backup.FindSpan(ctx, bucket, at, keys.Prefix(prefix))
 		} else {
-			image, err = backup.FindDeleted(ctx, bucket, deletedFrom, at)
+			image, err = backup.FindDeleted(ctx, bucket, deletedFrom, at, keys.Prefix(prefix))
 		}
 	}
 	if err == nil && at == 0 { // the place may have gone on meanwhile

@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// FindDeleted is Find for the keys that were deleted from one time through another, each as it was just before its last such
+// FindDeleted is FindSpan for the keys that were deleted from one time through another, each as it was just before its last such
 // delete. No one state has them all, since each range has its own time for a span delete, and is written until then.
-func FindDeleted(ctx context.Context, b Bucket, from, through int64) (*Image, error) {
-	whole, err := Find(ctx, b, through)
+func FindDeleted(ctx context.Context, b Bucket, from, through int64, span keys.Span) (*Image, error) {
+	whole, err := FindSpan(ctx, b, through, span)
 	if err != nil {
 		return nil, err
 	}
@@ -21,16 +22,26 @@ func FindDeleted(ctx context.Context, b Bucket, from, through int64) (*Image, er
 	} else if from > whole.at {
 		return nil, t.notCovered(from)
 	}
+	partials, complete := whole.changes[len(whole.changes)-whole.partials:], whole.at
+	if len(partials) > 0 {
+		complete = partials[0].Since
+	}
 	// A full backup has no deletes, so only those from before the first will do.
 	earlier := timelineOf(slices.DeleteFunc(slices.Clone(t), func(n Name) bool { return n.Full() && n.Timestamp >= from }))
-	if !earlier.covers(whole.at) {
+	if !earlier.covers(complete) {
 		return nil, fmt.Errorf(`%w: it lacks some of the changes from %s through %s; see "seam backup list"`, ErrNotCovered, describeTime(from), describeTime(whole.at))
 	}
-	im, err := earlier.find(ctx, b, whole.at)
-	if err == nil {
-		im.deletedFrom = from
+	im, err := earlier.find(ctx, b, complete)
+	if err != nil {
+		return nil, err
 	}
-	return im, err
+	for _, m := range partials {
+		if err := im.extend(m); err != nil {
+			return nil, err
+		}
+	}
+	im.at, im.deletedFrom = whole.at, from
+	return im, nil
 }
 
 // gatherLosses is gatherChanges and layOverBase for FindDeleted. It leaves the lost versions in newest.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -32,7 +33,7 @@ func TestDeletedKeysHaveTheValuesThatTheyLost(t *testing.T) {
 	for range 60 {
 		from := 101 + c.rnd.Int64N(200)
 		through := from + c.rnd.Int64N(301-from)
-		image, err := FindDeleted(t.Context(), b, from, through)
+		image, err := FindDeleted(t.Context(), b, from, through, keys.Span{})
 		must(t, err)
 		image.mergeBytes = []int{1, 1000, mergeBytes}[c.rnd.IntN(3)]
 		var got []*seampb.Item
@@ -42,8 +43,36 @@ func TestDeletedKeysHaveTheValuesThatTheyLost(t *testing.T) {
 		}
 	}
 	for _, period := range [][2]int64{{100, 150}, {250, 400}, {350, 0}, {401, 0}} {
-		if _, err := FindDeleted(t.Context(), b, period[0], period[1]); !errors.Is(err, ErrNotCovered) {
+		if _, err := FindDeleted(t.Context(), b, period[0], period[1], keys.Span{}); !errors.Is(err, ErrNotCovered) {
 			t.Errorf("the place lacks some changes of %v, and says: %v", period, err)
+		}
+	}
+}
+
+func TestDeletedKeysAreFoundBesideALostRange(t *testing.T) {
+	c, b := makeUpCluster(1, 400), InMemory()
+	c.place(t, b, Name{0, 100}, Name{100, 200}, Name{0, 200})
+	healthy, lost := keys.Span{End: []byte("k20")}, keys.Span{Start: []byte("k20")}
+	for _, n := range []Name{{200, 300}, {300, 400}} {
+		copier, m := Copy{Name: n, Read: c.read, Enough: func(*seampb.Changes) bool { return false }}, &Manifest{Cluster: "old", Since: n.Since, Timestamp: n.Timestamp}
+		spans, err := copier.To(t.Context(), b, healthy, "partial")
+		must(t, err)
+		m.Spans = append(spans, n.Hole(lost))
+		must(t, WritePartial(t.Context(), b, m))
+	}
+	for _, period := range [][2]int64{{150, 180}, {150, 0}, {150, 250}, {200, 300}, {250, 350}, {390, 0}} {
+		image, err := FindDeleted(t.Context(), b, period[0], period[1], healthy)
+		must(t, err)
+		var got []*seampb.Item
+		must(t, image.Scan(t.Context(), healthy, func(c *Chunk) error { got = append(got, c.Versions...); return nil }))
+		want := slices.DeleteFunc(c.lost(period[0], cmp.Or(period[1], 400)), func(v *seampb.Item) bool { return lost.Contains(v.Key) })
+		if got, want := listing(got, nil), listing(want, nil); got != want {
+			t.Errorf("for %v it gives\n%s\nand not\n%s", period, got, want)
+		}
+	}
+	for _, period := range [][2]int64{{150, 250}, {250, 0}} {
+		if _, err := FindDeleted(t.Context(), b, period[0], period[1], keys.Span{}); !errors.Is(err, ErrNotCovered) {
+			t.Errorf("the place lacks a range's changes of %v, and says: %v", period, err)
 		}
 	}
 }

@@ -25,6 +25,8 @@ type Image struct {
 	at      int64
 	base    *Manifest
 	changes []*Manifest
+	// partials is how many of the last changes have holes.
+	partials int
 	// deletedFrom is set by FindDeleted.
 	deletedFrom int64
 	// mergeBytes bounds the changes that a Scan holds.

@@ -82,12 +82,11 @@ func FindSpan(ctx context.Context, b Bucket, at int64, span keys.Span) (*Image, 
 		m, err := ReadPartial(ctx, b, next[im.at][0])
 		if err != nil {
 			return nil, err
-		} else if err := sameCluster(im.base, m); err != nil {
-			return nil, err
-		} else if slices.ContainsFunc(m.Holes(), span.Overlaps) {
+		} else if m.Cluster == im.base.Cluster && slices.ContainsFunc(m.Holes(), span.Overlaps) {
 			break
+		} else if err := im.extend(m); err != nil {
+			return nil, err
 		}
-		im.changes, im.at, im.spare = append(im.changes, m), m.Timestamp, nil
 	}
 	if at > im.at {
 		return Find(ctx, b, at)
@@ -95,4 +94,10 @@ func FindSpan(ctx context.Context, b Bucket, at int64, span keys.Span) (*Image, 
 		im.at = at
 	}
 	return im, nil
+}
+
+// extend adds a partial manifest that begins where the image ends.
+func (im *Image) extend(m *Manifest) error {
+	im.changes, im.partials, im.at, im.spare = append(im.changes, m), im.partials+1, m.Timestamp, nil
+	return sameCluster(im.base, m)
 }
