@@ -36,6 +36,8 @@ type Draft struct {
 	// These are under line.mu. rank is its place, which it keeps if it must wait again.
 	rank  uint64
 	first chan struct{}
+	// entered is when it last began to wait.
+	entered time.Time
 }
 
 type line struct {
@@ -95,6 +97,18 @@ func compose(ctx context.Context, d *Draft, sleep Sleep, read func(context.Conte
 			return d, err
 		}
 	}
+}
+
+// MayBegin comes before a list reads anything, and reports false if it must fail and wait its turn. If a crowd
+// of its connection's lists waits, its first page would only be thrown away, and would keep those with room from ending. d may be nil.
+func (d *Draft) MayBegin() bool {
+	if d == nil || d.account == nil || d.rank != 0 || d.account.inLine.Load() < atOnce {
+		return true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.refused = allowance / 2
+	return false
 }
 
 // Finalize comes before a part of the response is sent, after which it cannot be made again. d may be nil.
@@ -197,8 +211,12 @@ func (l *line) leave(d *Draft, made bool) {
 
 // wait reports whether a draft has been admitted, with room for what it is likely to need.
 func (l *line) wait(ctx context.Context, sleep Sleep, d *Draft, need int64) bool {
-	l.enter(d)
+	waited := l.enter(d)
 	defer l.exit(d)
+	if deadline, ok := ctx.Deadline(); ok && waited > time.Until(deadline) {
+		d.account.NoteShed()
+		return false
+	}
 	for {
 		select {
 		case <-d.first:
@@ -214,7 +232,8 @@ func (l *line) wait(ctx context.Context, sleep Sleep, d *Draft, need int64) bool
 	}
 }
 
-func (l *line) enter(d *Draft) {
+// enter returns how long the draft is likely to wait, if its connection has a crowd in line. That is as long as the first of those has.
+func (l *line) enter(d *Draft) (waited time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == 0 {
@@ -227,14 +246,20 @@ func (l *line) enter(d *Draft) {
 		d.rank, d.first = max(l.rank, l.ranks[certificate])+1, make(chan struct{}, 1)
 		l.ranks[certificate] = d.rank
 	}
-	l.waiting = join(l.waiting, d)
+	d.entered, l.waiting = time.Now(), join(l.waiting, d)
 	l.wakeFirst()
+	if d.account.inLine.Add(1) <= atOnce {
+		return 0
+	}
+	first := slices.IndexFunc(l.waiting, func(other *Draft) bool { return other.account == d.account })
+	return d.entered.Sub(l.waiting[first].entered)
 }
 
 func (l *line) exit(d *Draft) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = without(l.waiting, d)
+	d.account.inLine.Add(-1)
 	l.wakeFirst()
 }
 

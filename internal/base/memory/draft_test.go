@@ -17,6 +17,9 @@ var errRefused = errors.New("no room")
 // list makes a response a page at a time, and takes a while to send it.
 func list(ctx context.Context, a *Account, size int64, sending time.Duration) (pages int, err error) {
 	d, err := Compose(WithAccount(ctx, a), sleep.For, func(ctx context.Context) error {
+		if !DraftOf(ctx).MayBegin() {
+			return errRefused
+		}
 		for range size >> 19 {
 			time.Sleep(time.Millisecond)
 			if pages++; !DraftOf(ctx).Grow(1 << 19) {
@@ -116,4 +119,43 @@ func TestResponseThatNeverFitsIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+// crowdOfLists has lists of 40 ms wait in line until ctx ends.
+func crowdOfLists(ctx context.Context, a *Account) (wait func()) {
+	var wg sync.WaitGroup
+	for range 200 {
+		wg.Go(func() { _, _ = list(ctx, a, 20<<20, 0) })
+	}
+	time.Sleep(time.Second)
+	return wg.Wait
+}
+
+func TestListBehindACrowdOfItsConnectionReadsNothingInVain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(32<<20, 10)
+		crowd, other := p.Open("crowd a", false, nil, time.Now()), p.Open("crowd a", false, nil, time.Now())
+		defer crowdOfLists(t.Context(), crowd)()
+		began := time.Now()
+		if _, err := list(t.Context(), other, 1<<19, 0); err != nil || time.Since(began) > 10*time.Millisecond {
+			t.Errorf("another connection's short list took %v: %v", time.Since(began), err)
+		}
+		if pages, err := list(t.Context(), crowd, 20<<20, 0); err != nil || pages != 40 {
+			t.Errorf("a list of 40 pages read %d: %v", pages, err)
+		}
+	})
+}
+
+func TestListWhoseTurnWouldComeTooLateIsRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(32<<20, 10)
+		a := p.Open("crowd a", false, nil, time.Now())
+		defer crowdOfLists(t.Context(), a)()
+		p.Refused()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		if _, err := list(ctx, a, 20<<20, 0); err != errRefused || ctx.Err() != nil || !p.Refused() {
+			t.Errorf("it ended with %v, and its context with %v", err, ctx.Err())
+		}
+	})
 }

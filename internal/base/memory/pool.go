@@ -73,6 +73,8 @@ type Account struct {
 	reserved bool
 	// These are the sums over its reservations.
 	reservedBytes, unusedBytes atomic.Int64
+	// inLine counts its drafts that wait for room.
+	inLine atomic.Int64
 
 	mu     sync.Mutex
 	held   int64

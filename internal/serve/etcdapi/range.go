@@ -147,6 +147,9 @@ func (s *kvServer) scan(ctx context.Context, r *pb.RangeRequest, when []client.R
 	resp := &pb.RangeResponse{Header: s.node.header(0)}
 	held := claimFor(ctx)
 	defer held.release()
+	if !held.draft.MayBegin() {
+		return nil, errNoMemory
+	}
 	sending := 0 // the items before these, and their encoding, while the caller is slow to read
 	for page, err := range s.c.Pages(ctx, r.Key, endOf(r.Key, r.RangeEnd), options...) {
 		if err != nil {

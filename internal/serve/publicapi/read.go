@@ -9,6 +9,7 @@ import (
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/rpc"
 )
@@ -93,6 +94,9 @@ func (s *service) scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanRe
 	}
 	if p.err != nil {
 		return nil, p.err
+	}
+	if !memory.DraftOf(ctx).MayBegin() {
+		return nil, errNoMemory
 	}
 	resp, size := new(apipb.ScanResponse), 0
 	options := []client.ReadOption{when, client.Limit(limit + 1), onlyIf(r.KeysOnly, client.KeysOnly()), onlyIf(r.Snapshot, client.Snapshot()), onlyIf(r.Reverse, client.Reverse())}
