@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -98,6 +99,7 @@ func (c *Cluster) checkSent(from *process, p Packet) {
 }
 
 func (c *Cluster) checkStores() {
+	c.ageEarlyDrops(cmp.Or(c.config.CheckEvery, watchInterval))
 	for _, n := range c.running() {
 		if err := c.checkStore(n); err != nil {
 			c.Failf("%s: %w", n.Name, err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 // A range is stranded if one of its voters is gone, and it has yet to record the restart of another. It then has no
@@ -39,10 +40,40 @@ func (c *Cluster) Stranded() *seampb.Descriptor {
 type earlyDrop struct {
 	from  *seampb.Descriptor
 	store uint64
+	// calm is for how long nothing has kept the range from a third voter. From regainWithin on, it no longer changes.
+	calm time.Duration
 }
 
+// regainWithin is how soon a range that has dropped a voter must have three again, once it can. After that the drop excuses nothing.
+const regainWithin = 5 * time.Second
+
 func (c *Cluster) noteEarlyDrop(from *seampb.Descriptor, store uint64) {
-	c.earlyDrops = append(c.earlyDrops, earlyDrop{from, store})
+	c.earlyDrops = append(c.earlyDrops, earlyDrop{from: from, store: store})
+}
+
+// ageEarlyDrops counts the time in which a drop's two survivors are untroubled, and so is the dropped store or else every other.
+func (c *Cluster) ageEarlyDrops(passed time.Duration) {
+	for i, e := range c.earlyDrops {
+		if e.calm >= regainWithin {
+			continue
+		}
+		voters := slices.DeleteFunc(slices.Clone(c.stores), func(s *identity) bool { return !slices.Contains(e.from.Voters(), s.id) })
+		others := slices.DeleteFunc(slices.Clone(c.stores), func(s *identity) bool { return s.id == e.store || s.gone && !slices.Contains(voters, s) })
+		if c.earlyDrops[i].calm += passed; !c.untroubled(voters) && (len(others) < len(voters) || !c.untroubled(others)) {
+			c.earlyDrops[i].calm = 0
+		}
+	}
+}
+
+// untroubled reports whether some stores run, and no fault lies on them or between them.
+func (c *Cluster) untroubled(stores []*identity) bool {
+	return len(c.rules) == 0 && !slices.ContainsFunc(stores, func(s *identity) bool {
+		n := s.node
+		impaired := func(to *identity) bool { l := n.links[to.node]; return l != nil && (l.cuts > 0 || l.slow != Delay{}) }
+		slow := n.slowDisk != Delay{} || n.slowLinks != Delay{} || n.starved != Delay{} || n.stutter != nil || len(n.holds) > 0
+		unwanted := s.gone || n.identity != s || n.Draining || n.Leaving || n.space != storeenv.Ample
+		return n.process == nil || n.firewalls > 0 || slow || unwanted || slices.ContainsFunc(stores, impaired)
+	})
 }
 
 // shown returns the descriptors that have been seen here, or in the cluster that this is a copy of, in any order.
@@ -68,7 +99,7 @@ func (c *Cluster) lostOneOfTwo(d *seampb.Descriptor) bool {
 	}
 	left := settledVoters(d)
 	dropped := func(m *seampb.Member) bool { return (m.Leaving || m.Reserve) && lost(m.Store) }
-	toBlame := func(e earlyDrop) bool { return e.leftShort(d, c.shown()) && !lost(e.store) }
+	toBlame := func(e earlyDrop) bool { return e.calm < regainWithin && e.leftShort(d, c.shown()) && !lost(e.store) }
 	return len(left) == 2 && lost(left[0]) != lost(left[1]) && !slices.ContainsFunc(d.Members, dropped) && slices.ContainsFunc(c.earlyDrops, toBlame)
 }
 
