@@ -53,7 +53,7 @@ disks() {
 }
 
 scenarios() {
-	for name in alone bank dated-ids dead-coordinators deposed elastic fold-one-down forgetful-reboot reboot-in-turn undecided upgrade; do
+	for name in alone bank cards dated-ids dead-coordinators deposed elastic expiry fold-one-down forgetful-reboot reboot-in-turn undecided upgrade; do
 		play "$name" scenario "$name"
 	done
 }

@@ -35,6 +35,23 @@ func cramp(cmd *exec.Cmd) {
 
 // confine is cramp for a process that is running.
 func confine(pid int) (free func(), err error) {
+	return restrict(pid, func(set *unix.CPUSet, last int) {
+		set.Zero()
+		set.Set(last)
+	})
+}
+
+// shunCramped keeps this process off the core of cramped nodes, unless it has no other. It must cramp nothing meanwhile.
+func shunCramped() (free func(), err error) {
+	return restrict(os.Getpid(), func(set *unix.CPUSet, last int) {
+		if set.Count() > 1 {
+			set.Clear(last)
+		}
+	})
+}
+
+// restrict moves a process to some of the cores that this one may use.
+func restrict(pid int, choose func(set *unix.CPUSet, last int)) (free func(), err error) {
 	allowed, last, err := cores()
 	move := func(to *unix.CPUSet) {
 		for range 2 { // a thread may start another meanwhile
@@ -46,9 +63,9 @@ func confine(pid int) (free func(), err error) {
 		}
 	}
 	if err == nil {
-		var one unix.CPUSet
-		one.Set(last)
-		move(&one)
+		chosen := allowed
+		choose(&chosen, last)
+		move(&chosen)
 	}
 	return func() { move(&allowed) }, err
 }

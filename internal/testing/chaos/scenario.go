@@ -143,7 +143,7 @@ var Scenarios = []Scenario{
 	{"hostile", System, oneSize(hostileScript()), "one client cannot fill a node's memory, nor shut the others out"},
 	{"costly", System, oneSize(costlyScript()), "nor can it with requests that are small to send and large to hold"},
 	{"swamped", Manual, oneSize(swampedScript()), "status names the nodes that refuse a client as overload"},
-	{"overload", Manual, oneSize(overloadScript(false)), "three times the peak load"},
+	{"overload", Manual, oneSize(withinReach(overloadScript(false))), "three times the peak load; with few cores, busy loops slow the nodes until the driver can offer that"},
 	{"overload-etcd", Manual, oneSize(starved(overloadScript(true), 12)), "the same through the etcd API, with 12 busy loops so that its client can outrun the nodes"},
 	{"overload-etcd-quick", Manual, oneSize(overloadScript(true)), "the same with no busy loops, for a machine with cores enough for that client"},
 	{"overload-etcd-crowd", Manual, oneSize(crowdScript()), "8,192 callers at once, through the etcd API"},

@@ -49,6 +49,36 @@ func starved(script Script, loops int) Script {
 	return script
 }
 
+// A core of the driver can offer driverRate requests a second when most of them wait and fail. It was seen to lag at 55,000.
+const driverRate = 30_000
+
+// withinReach first adds busy loops to the nodes' core, until the driver's cores can offer three times what they serve.
+// It then keeps the driver off that core, since a thread that waits there holds up all its others.
+func withinReach(script Script) Script {
+	const step, most = 4, 32
+	play := script.play
+	script.play = func(r *run) error {
+		cfg, loops := r.closedLedger(), 0
+		for cfg.Concurrency, cfg.Duration = slices.Max(peakCallers[:]), 3*time.Second; loops < most; loops += step {
+			if report, err := r.runLedger(cfg); err != nil {
+				return err
+			} else if 3*report.OpsPerSecond <= driverRate*float64(runtime.NumCPU()-1) {
+				break
+			} else if err := r.spin(r.playing, step); err != nil {
+				return err
+			}
+		}
+		r.measure("%d busy loops share the nodes' core", loops)
+		free, err := shunCramped()
+		if err != nil {
+			return err
+		}
+		defer free()
+		return play(r)
+	}
+	return script
+}
+
 // overloadScript finds the peak with closed loops, and then offers three times that,
 // whatever becomes of it. The nodes share one core, so that a driver on the same
 // machine can outrun them. A request is useful only if it is answered within a second.
@@ -143,10 +173,14 @@ func crampedScript(viaEtcd bool, play func(*run, ledger.Config) error) Script {
 			// stacks would put the driver behind. The ballast is never touched.
 			defer runtime.KeepAlive(make([]byte, 2<<30))
 		}
-		cfg := r.ledgerOf(24)
-		cfg.Accounts, cfg.Rate, cfg.Duration = 50_000, 0, 10*time.Second
-		return play(r, cfg)
+		return play(r, r.closedLedger())
 	}}
+}
+
+func (r *run) closedLedger() ledger.Config {
+	cfg := r.ledgerOf(24)
+	cfg.Accounts, cfg.Rate, cfg.Duration = 50_000, 0, 10*time.Second
+	return cfg
 }
 
 // A throughput has the writes apart, since cheap reads can keep the total up while they starve.
