@@ -70,16 +70,16 @@ func DraftOf(ctx context.Context) *Draft {
 
 // Compose calls read, which must change nothing, and again in its turn whenever that fails for want of room.
 // The caller must Release the draft, or HandOver its room.
-func Compose(ctx context.Context, sleep Sleep, read func(context.Context) error) (*Draft, error) {
-	return compose(ctx, &Draft{account: AccountOf(ctx)}, sleep, read)
+func Compose(ctx context.Context, now func() time.Time, sleep Sleep, read func(context.Context) error) (*Draft, error) {
+	return compose(ctx, &Draft{account: AccountOf(ctx)}, now, sleep, read)
 }
 
 // ComposeStream is Compose for a response that is sent in parts.
-func ComposeStream(ctx context.Context, sleep Sleep, read func(context.Context) error) (*Draft, error) {
-	return compose(ctx, &Draft{account: AccountOf(ctx), stream: true}, sleep, read)
+func ComposeStream(ctx context.Context, now func() time.Time, sleep Sleep, read func(context.Context) error) (*Draft, error) {
+	return compose(ctx, &Draft{account: AccountOf(ctx), stream: true}, now, sleep, read)
 }
 
-func compose(ctx context.Context, d *Draft, sleep Sleep, read func(context.Context) error) (_ *Draft, err error) {
+func compose(ctx context.Context, d *Draft, now func() time.Time, sleep Sleep, read func(context.Context) error) (_ *Draft, err error) {
 	if d.account == nil {
 		return d, read(ctx)
 	}
@@ -93,7 +93,7 @@ func compose(ctx context.Context, d *Draft, sleep Sleep, read func(context.Conte
 			outgrown++
 		}
 		need := 2 * d.refused
-		if d.Release(); outgrown == maxOutgrown || need == 0 || d.final || !l.wait(ctx, sleep, d, need) {
+		if d.Release(); outgrown == maxOutgrown || need == 0 || d.final || !l.wait(ctx, now(), sleep, d, need) {
 			return d, err
 		}
 	}
@@ -210,10 +210,10 @@ func (l *line) leave(d *Draft, made bool) {
 }
 
 // wait reports whether a draft has been admitted, with room for what it is likely to need.
-func (l *line) wait(ctx context.Context, sleep Sleep, d *Draft, need int64) bool {
-	waited := l.enter(d)
+func (l *line) wait(ctx context.Context, now time.Time, sleep Sleep, d *Draft, need int64) bool {
+	waited := l.enter(d, now)
 	defer l.exit(d)
-	if deadline, ok := ctx.Deadline(); ok && waited > time.Until(deadline) {
+	if deadline, ok := ctx.Deadline(); ok && waited > deadline.Sub(now) {
 		d.account.NoteShed()
 		return false
 	}
@@ -233,7 +233,7 @@ func (l *line) wait(ctx context.Context, sleep Sleep, d *Draft, need int64) bool
 }
 
 // enter returns how long the draft is likely to wait, if its connection has a crowd in line. That is as long as the first of those has.
-func (l *line) enter(d *Draft) (waited time.Duration) {
+func (l *line) enter(d *Draft, now time.Time) (waited time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == 0 {
@@ -246,7 +246,7 @@ func (l *line) enter(d *Draft) (waited time.Duration) {
 		d.rank, d.first = max(l.rank, l.ranks[certificate])+1, make(chan struct{}, 1)
 		l.ranks[certificate] = d.rank
 	}
-	d.entered, l.waiting = time.Now(), join(l.waiting, d)
+	d.entered, l.waiting = now, join(l.waiting, d)
 	l.wakeFirst()
 	if d.account.inLine.Add(1) <= atOnce {
 		return 0

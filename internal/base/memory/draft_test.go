@@ -16,7 +16,7 @@ var errRefused = errors.New("no room")
 
 // list makes a response a page at a time, and takes a while to send it.
 func list(ctx context.Context, a *Account, size int64, sending time.Duration) (pages int, err error) {
-	d, err := Compose(WithAccount(ctx, a), sleep.For, func(ctx context.Context) error {
+	d, err := Compose(WithAccount(ctx, a), time.Now, sleep.For, func(ctx context.Context) error {
 		if !DraftOf(ctx).MayBegin() {
 			return errRefused
 		}
@@ -95,7 +95,7 @@ func TestLineThatCannotMoveIsRefused(t *testing.T) {
 
 func TestResponseThatIsPartlySentIsNotMadeAgain(t *testing.T) {
 	ctx, attempts := WithAccount(t.Context(), NewPool(32<<20, 1).Open("a a", false, nil, time.Now())), 0
-	_, err := Compose(ctx, sleep.For, func(ctx context.Context) error {
+	_, err := Compose(ctx, time.Now, sleep.For, func(ctx context.Context) error {
 		DraftOf(ctx).Finalize()
 		if attempts++; attempts > 1 || DraftOf(ctx).Grow(1<<30) {
 			return nil

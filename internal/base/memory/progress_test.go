@@ -11,7 +11,7 @@ func TestCallerIsNotDroppedWhileItsResponseIsSlowlyMade(t *testing.T) {
 	p, now := NewPool(limit, 10), time.Unix(1, 0)
 	a := p.Open("client", false, func() { t.Error("it was dropped") }, now)
 	sleep := func(context.Context, time.Duration) bool { return true }
-	draft, err := Compose(WithAccount(t.Context(), a), sleep, func(ctx context.Context) error {
+	draft, err := Compose(WithAccount(t.Context(), a), time.Now, sleep, func(ctx context.Context) error {
 		d := DraftOf(ctx)
 		if !d.Grow(limit + allowance) {
 			return context.Canceled

@@ -19,7 +19,7 @@ func TestLargeReadIsServedBehindStalledStreams(t *testing.T) {
 			if stalls {
 				compose = ComposeStream
 			}
-			d, err := compose(WithAccount(ctx, p.Open("a", false, drop, time.Now())), sleep.For, func(ctx context.Context) error {
+			d, err := compose(WithAccount(ctx, p.Open("a", false, drop, time.Now())), time.Now, sleep.For, func(ctx context.Context) error {
 				if !DraftOf(ctx).Grow(bytes) {
 					return context.DeadlineExceeded
 				} else if stalls {

@@ -81,7 +81,7 @@ func reserve(ctx context.Context, bytes int, take func(*memory.Account, int64) (
 // Compose makes the response of a unary call that only reads, by [memory.Compose]. That stays charged until it is encoded,
 // or until the end of a context that is no call's.
 func Compose[T any](ctx context.Context, read func(context.Context) (T, error)) (response T, _ error) {
-	draft, err := memory.Compose(ctx, sleep.For, func(ctx context.Context) (err error) {
+	draft, err := memory.Compose(ctx, time.Now, sleep.For, func(ctx context.Context) (err error) {
 		response, err = read(ctx)
 		return err
 	})

@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -106,7 +107,7 @@ func (s *kvServer) RangeStream(r *pb.RangeRequest, stream grpc.ServerStreamingSe
 	if err := checkRange(r); err != nil {
 		return err
 	}
-	draft, err := memory.ComposeStream(stream.Context(), sleep.For, func(ctx context.Context) error {
+	draft, err := memory.ComposeStream(stream.Context(), time.Now, sleep.For, func(ctx context.Context) error {
 		return s.stream(ctx, r, s.consistency(nil, r), func(resp *pb.RangeResponse) error {
 			memory.DraftOf(ctx).Finalize()
 			return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp})

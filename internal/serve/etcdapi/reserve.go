@@ -91,7 +91,7 @@ func (s *kvServer) reserve(ctx context.Context, branches []returned) error {
 	}
 	var most int
 	var began time.Time
-	draft, err := memory.Compose(ctx, sleep.For, func(ctx context.Context) error { // so that it waits its turn for room
+	draft, err := memory.Compose(ctx, time.Now, sleep.For, func(ctx context.Context) error { // so that it waits its turn for room
 		most, began = 0, time.Now()
 		for _, b := range branches {
 			bytes, err := s.measure(ctx, b)
