@@ -53,9 +53,9 @@ type Watches struct {
 	unfinished atomic.Int64
 	// presents has presentsAtOnce places. turn has one, for the reader that may finish a large revision.
 	presents, turn *semaphore.Weighted
-	// sendingLarge has a place for each revision that may be read while it is sent, and awaitingLarge counts those in line.
-	sendingLarge  *semaphore.Weighted
-	awaitingLarge atomic.Int64
+	// sendingLarge has a place for each revision that may be read while it is sent, and slowSeats has as many. awaitingLarge counts those in line for either.
+	sendingLarge, slowSeats *semaphore.Weighted
+	awaitingLarge           atomic.Int64
 
 	// mu guards all streams, watches and readers. Nothing waits while it is held.
 	mu      sync.Mutex
@@ -67,10 +67,11 @@ type Watches struct {
 }
 
 func newWatches(cluster watchedCluster, node Node) *Watches {
+	turns := max(node.MaxResponse/largeShare/largeBytes, 1)
 	return &Watches{
 		cluster: cluster, node: node, presents: semaphore.NewWeighted(presentsAtOnce), turn: semaphore.NewWeighted(1),
-		sendingLarge: semaphore.NewWeighted(max(node.MaxResponse/largeShare/largeBytes, 1)),
-		readers:      map[topic][]*reader{}, unsent: map[*memory.Account]int64{},
+		sendingLarge: semaphore.NewWeighted(turns), slowSeats: semaphore.NewWeighted(turns),
+		readers: map[topic][]*reader{}, unsent: map[*memory.Account]int64{},
 	}
 }
 

@@ -33,36 +33,6 @@ const queuedBytes = 128
 // Such revisions may together take one part in largeShare of the largest response. Any more could leave their feeds no room.
 const largeShare = 6
 
-var errHoldsUp = status.Error(codes.Unavailable, "seam: the client is not reading a large revision, and others wait")
-
-// awaitLarge returns once the stream may send one. It loses its place if others wait while its client reads nothing: see sendPart.
-func (st *watchStream) awaitLarge() (leave func(), _ error) {
-	s := st.s
-	s.awaitingLarge.Add(1)
-	defer s.awaitingLarge.Add(-1)
-	if err := s.sendingLarge.Acquire(st.ctx, 1); err != nil {
-		return nil, err
-	}
-	st.account.Charge(largeBytes)
-	return func() {
-		st.account.Release(largeBytes)
-		s.sendingLarge.Release(1)
-	}, nil
-}
-
-func (st *watchStream) sendPart(send func() error) error {
-	ctx, sent := context.WithCancel(st.ctx)
-	defer sent()
-	go func() {
-		for sleep.For(ctx, leaveAfter) {
-			if st.s.awaitingLarge.Load() > 0 {
-				st.end(errHoldsUp)
-			}
-		}
-	}()
-	return send()
-}
-
 // passLarge takes a reader past the revision of the last of some events, of which those are only the beginning.
 func (s *Watches) passLarge(r *reader, events []event) {
 	revision := events[len(events)-1].Kv.ModRevision
@@ -91,14 +61,14 @@ func (s *Watches) passLarge(r *reader, events []event) {
 // sendLarge sends a watch its events of a revision. The cursor is past that already, so any failure must end the stream.
 func (w *watch) sendLarge(revision int64) error {
 	st := w.stream
-	leave, err := st.awaitLarge()
-	if err != nil {
+	t := &largeTurn{st: st}
+	defer t.end()
+	if err := t.take(); err != nil {
 		return err
 	}
-	defer leave()
 	head := &pb.WatchResponse{Header: st.s.node.header(revision), WatchId: w.id}
 	size, places := proto.Size(head), map[uint32]int64{}
-	err = w.eachByKey(revision, func(e event) error {
+	err := w.eachByKey(revision, w.span, func(e event) error {
 		size += proto.Size(&pb.WatchResponse{Events: []*mvccpb.Event{e.Event}})
 		places[e.place] += footprintOf(e.Event)
 		return nil
@@ -107,18 +77,18 @@ func (w *watch) sendLarge(revision int64) error {
 	case err != nil || len(places) == 0:
 		return err
 	case w.fragment:
-		return w.eachPart(revision, places, func(events []*mvccpb.Event, more bool) error {
+		return w.eachPart(t, revision, places, func(events []*mvccpb.Event, more bool) error {
 			return st.call.Send(&pb.WatchResponse{Header: head.Header, WatchId: w.id, Events: events, Fragment: more})
 		})
 	case size > math.MaxInt32: // gRPC has no such message
 		return w.abandon(revision)
 	}
 	return rpc.SendInParts(st.ctx, size, func(send func(any) error) error {
-		err := w.eachPart(revision, places, func(events []*mvccpb.Event, _ bool) error { return send(&pb.WatchResponse{Events: events}) })
+		err := w.eachPart(t, revision, places, func(events []*mvccpb.Event, _ bool) error { return send(&pb.WatchResponse{Events: events}) })
 		if err != nil {
 			return err
 		}
-		return st.sendPart(func() error { return send(head) }) // last, so that the message is whole only if the revision is
+		return t.send(func() error { return send(head) }) // last, so that the message is whole only if the revision is
 	})
 }
 
@@ -134,25 +104,31 @@ func (w *watch) abandon(revision int64) error {
 }
 
 // eachPart gives a revision's events in a watch's order, about fragmentBytes at a time. places has the size of each operation's.
-func (w *watch) eachPart(revision int64, places map[uint32]int64, send func(_ []*mvccpb.Event, more bool) error) error {
+func (w *watch) eachPart(t *largeTurn, revision int64, places map[uint32]int64, send func(_ []*mvccpb.Event, more bool) error) error {
 	var part []*mvccpb.Event
 	var bytes int64
-	add := func(e event) (err error) {
+	order, rest := slices.Sorted(maps.Keys(places)), w.span
+	add := func(e event) error {
 		if bytes += footprintOf(e.Event); bytes > fragmentBytes && len(part) > 0 {
-			err = w.stream.sendPart(func() error { return send(part, true) })
-			part, bytes = nil, footprintOf(e.Event)
+			if err := t.send(func() error { return send(part, true) }); err != nil {
+				return err
+			} else if part, bytes = nil, 0; t.mustGiveWay() { // it keeps nothing meanwhile, and reads this event again
+				order, rest.Start = order[slices.Index(order, e.place):], e.Kv.Key
+				return errGivesWay
+			}
+			bytes = footprintOf(e.Event)
 		}
 		part = append(part, e.Event)
-		return err
+		return nil
 	}
-	// Each reading sends one operation's events as they come, and keeps those of the small ones that follow it.
-	for order := slices.Sorted(maps.Keys(places)); len(order) > 0; {
+	// Each reading sends one operation's events as they come. If it has the whole span, it keeps those of the small ones that follow.
+	for resumed := false; len(order) > 0; {
 		n := 1
-		for room := int64(fragmentBytes); n < len(order) && places[order[n]] <= room; n++ {
+		for room := int64(fragmentBytes); !resumed && n < len(order) && places[order[n]] <= room; n++ {
 			room -= places[order[n]]
 		}
 		var kept []event
-		err := w.eachByKey(revision, func(e event) error {
+		err := w.eachByKey(revision, rest, func(e event) error {
 			if e.place == order[0] {
 				return add(e)
 			} else if order[0] < e.place && e.place <= order[n-1] {
@@ -163,21 +139,25 @@ func (w *watch) eachPart(revision int64, places map[uint32]int64, send func(_ []
 		for slices.SortFunc(kept, compareEvents); err == nil && len(kept) > 0; kept = kept[1:] {
 			err = add(kept[0])
 		}
+		if resumed = err == errGivesWay; resumed {
+			err = t.giveWay()
+		} else {
+			order, rest = order[n:], w.span
+		}
 		if err != nil {
 			return err
 		}
-		order = order[n:]
 	}
-	return w.stream.sendPart(func() error { return send(part, false) })
+	return t.send(func() error { return send(part, false) })
 }
 
-// eachByKey reads a watch's events of a revision. The stream's other watches wait meanwhile, so it gives up on a feed that is silent for leaveAfter.
-func (w *watch) eachByKey(revision int64, take func(event) error) error {
+// eachByKey reads a watch's events of a revision in a span. The stream's other watches wait meanwhile, so it gives up on a feed that is silent for leaveAfter.
+func (w *watch) eachByKey(revision int64, rest keys.Span, take func(event) error) error {
 	ctx, cancel := context.WithCancel(w.stream.ctx)
 	defer cancel()
 	silence := time.AfterFunc(leaveAfter, cancel)
 	defer silence.Stop()
-	for rest := w.span; ; {
+	for {
 		var failure error
 		for batch, err := range w.stream.s.cluster.Watch(ctx, rest.Start, rest.End, client.WatchOptions{After: revision - 1, Previous: w.previous}) {
 			failure = err
