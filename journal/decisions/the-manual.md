@@ -34,7 +34,7 @@ On two shared cores it passed 20 runs in a row, at about 6 s each. It also passe
 
 ## Release 0.4
 
-The manual had grown back to 56,000 words, and for the same reason: each feature had added sentences beside the old ones. This time the aim was that a newcomer can parse each sentence, and length came second.
+The manual had grown back to 56,000 words, and for the same reason: each feature had added sentences beside the old ones. This time the aim was that a newcomer can parse each sentence, and length came second. **The manual as a whole did not get shorter.** What was cut went again on explanations.
 
 | page | before | after | what was done |
 | --- | --- | --- | --- |
