@@ -29,8 +29,12 @@ func HistoryKept(s *settings.Settings) time.Duration { return max(s.HistoryKeep,
 func (ctl *Controller) worthRaising(history int64) bool {
 	d, keep := ctl.data(), int64(HistoryKept(ctl.env.Settings()))
 	deleted := d.WorthReclaiming(history) && history >= d.GCThreshold+min(keep/2, int64(reclaimEvery))
-	soonVacant := history < d.VacantAt && d.VacantAt < history+min(keep/2, int64(reclaimEvery)) // and then far cheaper to clear
-	return !soonVacant && (deleted || d.WorthCollecting(history, keep) && history >= d.GCThreshold+keep/2)
+	return !SoonVacant(ctl.env.Settings(), d, history) && (deleted || d.WorthCollecting(history, keep) && history >= d.GCThreshold+keep/2)
+}
+
+// SoonVacant reports whether all of a range is garbage a little after a GC threshold, and so had better be cleared then than swept now.
+func SoonVacant(s *settings.Settings, d *eval.State, threshold int64) bool {
+	return threshold < d.VacantAt && d.VacantAt < threshold+int64(min(HistoryKept(s)/2, reclaimEvery))
 }
 
 // raiseThresholds reports whether it proposed to.

@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/storage/mvcc"
@@ -39,7 +41,7 @@ func (c *collector) consider() {
 	switch {
 	case d.Divided, d.SizeStale && r.clock.Due(c.recountAt):
 		urgency = storeenv.Urgent
-	case !expired:
+	case !expired, controller.SoonVacant(r.env.Settings(), d, d.GCThreshold): // a merge may have raised the threshold
 		return
 	case d.Vacant():
 		urgency = storeenv.Urgent // it takes no time
@@ -75,7 +77,7 @@ func (c *collector) start() storeenv.Job {
 		r.host.Fail(err)
 		return nil
 	}
-	data, ok := r.pin()
+	data, ok := r.pinBy(r.env.Engine.PinForScan, keys.Span{})
 	if !ok {
 		c.queued = false
 		return nil

@@ -114,10 +114,14 @@ func (r *Replica) contested() bool {
 func (r *Replica) pin() (*mvcc.View, bool) { return r.pinSpan(keys.Span{}) }
 
 func (r *Replica) pinSpan(span keys.Span) (*mvcc.View, bool) {
+	return r.pinBy(r.env.Engine.Pin, span)
+}
+
+func (r *Replica) pinBy(pin func(keys.Span, mvcc.Tombstones) (*mvcc.View, error), span keys.Span) (*mvcc.View, bool) {
 	if !r.gate.State().HasData() {
 		return nil, false
 	}
-	data, err := r.env.Engine.Pin(r.machine.Span().Intersect(span), r.machine.Data.Tombstones)
+	data, err := pin(r.machine.Span().Intersect(span), r.machine.Data.Tombstones)
 	if err != nil {
 		r.host.Fail(err)
 	}

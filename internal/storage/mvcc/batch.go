@@ -18,6 +18,10 @@ import (
 // deletion slows every read of its span until it is compacted away, so small spans do without.
 const maxPointClear = 2048
 
+// surveyBytes is as far as a worker reads into any table for a clearing or a span delete. An iterator steps over
+// collected entries without a word, and a range may begin with millions of those.
+const surveyBytes = 512 << 10
+
 // maxIdleBatch is the most memory that a batch keeps for its next use.
 const maxIdleBatch = 2 << 20
 
@@ -236,17 +240,21 @@ type LiveKey struct {
 
 // LiveKeys lists the keys in span that have a value now. It gives up, and ok is
 // false, if anything is stored under more than limit keys, live or not. It does not
-// even look where a span was deleted before: Pebble would step over all that was collected there.
+// even look where a span was deleted before, or the tables have much: Pebble would step over all that was collected there.
 func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live []LiveKey, ok bool, err error) {
 	if tombstones.covers(span.Start) || slices.ContainsFunc(b.holes, span.Overlaps) {
 		return nil, false, nil
 	}
-	it, err := b.iterate(storedSpan(span))
+	lower, upper := storedSpan(span)
+	if _, wide := b.surveyEnd(lower, upper); wide {
+		return nil, false, nil
+	}
+	it, err := b.iterate(lower, upper)
 	if err != nil {
 		return nil, false, err
 	}
 	c := cursor{it: it, outlines: true}
-	err = c.eachKey(appendKey(nil, span.Start, kindFirst), never, func(key []byte, v Version) bool {
+	err = c.eachKey(lower, never, func(key []byte, v Version) bool {
 		if tombstones.visible(key, v, never).Live() {
 			live = append(live, LiveKey{bytes.Clone(key), LiveSize(key, nil) + int64(c.valueSize)})
 		}
@@ -301,46 +309,64 @@ func (b *Batch) Scan(span keys.Span, tombstones Tombstones, fn func(key []byte, 
 func (b *Batch) Clear(span keys.Span) error {
 	b.nonces, b.last.valid = nil, false
 	lower, upper := storedSpan(span)
-	stored, size, values, err := b.survey(lower, upper)
+	found, err := b.survey(lower, upper)
 	unread := pebble.IsCorruptionError(err) // a bad page need not be read to be got rid of
 	if err != nil && !unread {
 		return err
 	}
-	inPart := len(stored) > maxPointClear || unread
-	if b.e.noteCleared(values, inPart); inPart {
+	inPart := found.inPart || unread
+	if b.e.noteCleared(found.values, inPart); inPart {
 		b.changes.Add(buffer.DeleteRange, 0, lower, upper)
 	} else {
 		b.changes.Add(buffer.Cleared, 0, lower, upper) // even if there is nothing, as lookups may still find what was discarded
-		for _, key := range stored {
+		for _, key := range found.stored {
 			b.changes.Add(buffer.Discard, 0, key, nil)
 		}
 	}
-	b.cleared = append(b.cleared, clearing{cloneSpan(span), removal{lower, upper, size}})
+	b.cleared = append(b.cleared, clearing{cloneSpan(span), removal{lower, upper, found.size}})
 	return nil
 }
 
-// survey lists the entries between two stored keys, until it has more than maxPointClear,
-// and estimates the size of them all: in the tables, and of the values that may be in value files.
-func (b *Batch) survey(lower, upper []byte) (stored [][]byte, size, whole int64, err error) {
-	it, err := b.e.iterate(lower, upper, &b.changes)
+// A survey lists the entries of a span, or only the first if inPart is set. It estimates
+// the size of them all: in the tables, and of the values that may be in value files.
+type survey struct {
+	stored       [][]byte
+	inPart       bool
+	size, values int64
+}
+
+// surveyEnd returns how far to read between two stored keys, and whether that is short of the end.
+func (b *Batch) surveyEnd(lower, upper []byte) (end []byte, short bool) {
+	if far := b.e.tables.Beyond(lower, surveyBytes); far != nil && bytes.Compare(far, upper) < 0 {
+		return greater(far, lower), true
+	}
+	return upper, false
+}
+
+func (b *Batch) survey(lower, upper []byte) (s survey, err error) {
+	end, short := b.surveyEnd(lower, upper)
+	it, err := b.e.iterate(lower, end, &b.changes)
 	if err != nil {
-		return nil, 0, 0, err
+		return s, err
 	}
 	var inPlaces int64
-	for ok := it.First(); ok && len(stored) <= maxPointClear; ok = it.Next() {
-		stored = append(stored, bytes.Clone(it.Key()))
+	for ok := it.First(); ok && len(s.stored) <= maxPointClear; ok = it.Next() {
+		s.stored = append(s.stored, bytes.Clone(it.Key()))
 		value, inPlace := it.sizes()
 		inPlaces += int64(inPlace)
-		if size += int64(len(it.Key()) + inPlace); it.mayBeApart(value, b.e.opts.ApartFrom) {
-			whole += int64(value)
+		if s.size += int64(len(it.Key()) + inPlace); it.mayBeApart(value, b.e.opts.ApartFrom) {
+			s.values += int64(value)
 		}
 	}
-	if err := it.Close(); err != nil || len(stored) <= maxPointClear {
-		return stored, size, whole, err
+	s.inPart = short || len(s.stored) > maxPointClear
+	if err := it.Close(); err != nil || !s.inPart {
+		return s, err
 	}
 	onDisk, err := b.e.db.EstimateDiskUsage(lower, upper)
 	// An entry takes at least leastEntryBytes of a table, however well its key is compressed, and seldom under half of its value.
 	const leastEntryBytes = 8
-	entries := int64(onDisk) / max(leastEntryBytes, inPlaces/int64(len(stored))/2)
-	return stored, max(size, int64(onDisk)), whole + whole/int64(len(stored))*entries, err
+	seen := int64(max(len(s.stored), 1))
+	entries := int64(onDisk) / max(leastEntryBytes, inPlaces/seen/2)
+	s.size, s.values = max(s.size, int64(onDisk)), s.values+s.values/seen*entries
+	return s, err
 }

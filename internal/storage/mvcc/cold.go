@@ -90,6 +90,6 @@ func (e *Engine) preread(prepare func(*finder) error, read func(*Batch) error) e
 
 // FetchClear brings into the caches what Clear reads of a span.
 func (e *Engine) FetchClear(span keys.Span) error {
-	_, _, _, err := e.NewBatch().survey(storedSpan(span))
+	_, err := e.NewBatch().survey(storedSpan(span))
 	return err
 }

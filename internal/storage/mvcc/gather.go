@@ -44,13 +44,15 @@ const (
 
 // A tally is due once one part in tallyAt of the store may be dead. A file is emptied if one part in emptiedAt of it is.
 var urges = [...]struct{ tallyAt, emptiedAt int64 }{
-	leastUrge:   {3, 2},
-	usualUrge:   {8, 4},
+	leastUrge:   {8, 2},
+	usualUrge:   {16, 4},
 	deletedUrge: {deletedWorthCompacting, 16},
 	pressedUrge: {pressedWorthCompacting, pressedWorthCompacting},
 }
 
 const (
+	// One part in tallyInRoom of the disk's free space is enough too, if that much would be for deletedUrge.
+	tallyInRoom = 8
 	// A file is small below one part in smallShare of the usual size. Those are joined once there are fewSmall.
 	smallShare, fewSmall = 8, 16
 	// Each flush scatters its values over the keys, so a span's come to lie in ever more files. A file is thin if it has
@@ -67,7 +69,7 @@ type gathering struct {
 	// spared is how many of those the last tally left, which had the urge tallied.
 	spared  atomic.Int64
 	tallied atomic.Uint32
-	// removed is how many have died since then that were not merely replaced.
+	// removed is how many were not merely replaced, and have died since then or may have been spared.
 	removed atomic.Int64
 	// unsure counts the clearings since then whose values were not all counted.
 	unsure atomic.Int64
@@ -146,15 +148,19 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 	defer g.mu.Unlock()
 	u, quiet := usualUrge, written-g.written <= e.opts.MemTableBytes/8
 	pressed := e.space.lacks(pressedBelow)
-	if g.unsure.Load() > 0 && (quiet || pressed) { // so a tally comes in the end, and the later the more it costs
-		e.noteDeleted(e.opts.MemTableBytes/8, true)
+	if guess := e.opts.MemTableBytes / 8; g.unsure.Load() > 0 { // so a tally comes in the end, and the later the more it costs
+		if !quiet && !pressed {
+			guess /= 16
+		}
+		e.noteDeleted(guess, true)
 	}
+	room := e.space.room()
 	switch removed := g.removed.Load(); {
 	case pressed:
 		u = pressedUrge
 	case quiet && removed >= all/urges[deletedUrge].tallyAt:
 		u = deletedUrge
-	case !quiet && removed < all/urges[usualUrge].tallyAt && e.space.room() > all:
+	case !quiet && removed < all/urges[usualUrge].tallyAt && room > all:
 		u = leastUrge
 	}
 	g.written = written
@@ -162,7 +168,7 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 	if uint32(u) <= g.tallied.Load() {
 		dead -= g.spared.Load()
 	}
-	enough := max(all/urges[u].tallyAt, e.opts.MemTableBytes/256)
+	enough := max(min(all/urges[u].tallyAt, max(room/tallyInRoom, all/urges[deletedUrge].tallyAt)), e.opts.MemTableBytes/256)
 	cluttered := len(g.chosen) == 0 && files >= g.files.Load()+max(manyFiles, files/8, tables/e.opts.valueFileBytes())
 	if min(dead, e.values.Bytes()) >= enough || cluttered {
 		if err := e.choose(ctx, u); err != nil {
@@ -203,8 +209,7 @@ func (u *usage) dead() int64 { return u.Size - u.live }
 // choose takes a tally, and lists the files to empty. Damage would only be met again, so that counts as a tally too.
 func (e *Engine) choose(ctx context.Context, u urge) error {
 	g := &e.gathering
-	counted := g.dead.Load()
-	g.removed.Store(0)
+	counted, removed := g.dead.Load(), g.removed.Swap(0)
 	g.unsure.Store(0)
 	if err := e.flush(); err != nil { // for the deletions
 		return err
@@ -229,7 +234,9 @@ func (e *Engine) choose(ctx context.Context, u urge) error {
 		return cmp.Compare(float64(a.live)/float64(a.Size), float64(b.live)/float64(b.Size))
 	})
 	g.dead.Add(spared + g.chosenDead() - counted)
-	g.spared.Store(spared)
+	if g.spared.Store(spared); u < deletedUrge { // their owner still expects that room once the store is quiet
+		g.removed.Add(min(removed, spared))
+	}
 	g.tallied.Store(uint32(u))
 	return err
 }
@@ -285,23 +292,45 @@ func (e *Engine) roomFor(files []*usage, begun int) (n int) {
 	return n
 }
 
+// stepsPerReader is soon enough for a reader that has had to fall back on Pebble to be replaced.
+const stepsPerReader = 1 << 16
+
+// readTables gives fn a reader of the tables between two stored keys. That has every ingest that has ended, even in an error.
+func readTables(e *Engine, from, end []byte, fn func(entries)) error {
+	e.tables.Refresh(e.db)
+	merge := e.tables.NewMerge()
+	defer merge.Close()
+	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	merge.Start(it, end)
+	fn(merge)
+	return cmp.Or(it.Close(), e.err())
+}
+
 // eachPointer calls fn for those in the tables from a stored key on, until that returns false or it has passed
 // a piece's worth of entries. It returns the key to go on from, or nil at the end.
 func (e *Engine) eachPointer(from, end []byte, fn func(stored []byte, p valuefile.Pointer) (more bool)) (next []byte, err error) {
-	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
-	if err != nil {
-		return nil, err
+	next = from
+	for steps, more := e.opts.MemTableBytes/16, true; next != nil && more && steps > 0 && err == nil; {
+		var unread error
+		err = readTables(e, next, end, func(it entries) {
+			ok := it.SeekGE(next)
+			for until := max(steps-stepsPerReader, 0); ok && more && steps > until && unread == nil; ok, steps = it.Next(), steps-1 {
+				var value []byte
+				value, unread = it.ValueAndErr()
+				if p, ok := pointerIn(it.Key(), value); ok {
+					more = fn(it.Key(), p)
+				}
+			}
+			if next = nil; ok {
+				next = bytes.Clone(it.Key())
+			}
+		})
+		err = cmp.Or(err, unread)
 	}
-	ok := it.First()
-	for steps, more := e.opts.MemTableBytes/16, true; ok && more && steps > 0; ok, steps = it.Next(), steps-1 {
-		if p, ok := pointerIn(it.Key(), it.Value()); ok {
-			more = fn(it.Key(), p)
-		}
-	}
-	if ok {
-		next = bytes.Clone(it.Key())
-	}
-	return next, cmp.Or(it.Close(), e.err())
+	return next, err
 }
 
 // tally may count pointers that are deleted while it runs, but misses none.
@@ -375,16 +404,19 @@ type piece struct {
 	copies *valuefile.Writer
 	// Each of moves has a stored key, and its pointer before and after.
 	moves buffer.Changes
-	// ingests is how many there had been before the old pointers were read.
+	// ingests is how many there had been before the old pointers were last read.
 	ingests uint64
 	emptied []valuefile.Info
 	paths   []string
 }
 
+func (p *piece) ingestsNow() uint64 {
+	defer p.e.lockFlusher()()
+	return p.e.receipts.ingests
+}
+
 func (p *piece) copyFrom(from, end []byte, files map[uint32]*usage) (next []byte, err error) {
-	p.e.flusher.mu.Lock()
-	p.ingests = p.e.receipts.ingests
-	p.e.flusher.mu.Unlock()
+	p.ingests = p.ingestsNow()
 	r := p.e.values.NewReader() // it needs no hold, since nobody else retires files
 	defer r.Close()
 	var pointers []byte
@@ -406,14 +438,22 @@ func (p *piece) copyFrom(from, end []byte, files map[uint32]*usage) (next []byte
 	return next, cmp.Or(err, failure)
 }
 
+// A recheck may take seconds, and commits wait if flushes do for that long. So it has that many tries before it takes the flusher's lock.
+const rechecksAhead = 3
+
 func (p *piece) commit() error {
 	e := p.e
 	added, err := p.copies.Finish()
 	if err != nil || len(added)+len(p.emptied) == 0 {
 		return err
 	}
+	for range rechecksAhead {
+		if err := p.recheck(p.ingestsNow()); err != nil {
+			return err
+		}
+	}
 	defer e.lockFlusher()()
-	if err := e.err(); err != nil {
+	if err := cmp.Or(e.err(), p.recheck(e.receipts.ingests)); err != nil {
 		return err
 	}
 	defer p.removeTables()
@@ -430,31 +470,49 @@ func (p *piece) commit() error {
 	return nil
 }
 
-// writePointers makes a table of the moves whose old pointers the tables still have.
+func (p *piece) move(c *buffer.Change) (stored, old, moved []byte) {
+	pointers := p.moves.Value(c)
+	return p.moves.Key(c), pointers[:len(pointers)/2], pointers[len(pointers)/2:]
+}
+
+// recheck keeps only the moves whose old pointers the tables still have, after so many ingests.
+func (p *piece) recheck(ingests uint64) error {
+	if p.ingests == ingests || len(p.moves.List) == 0 {
+		return nil
+	}
+	p.ingests = ingests
+	var unread error
+	first := p.moves.Key(&p.moves.List[0])
+	err := readTables(p.e, first, []byte{dataPrefix + 1}, func(it entries) {
+		ok, kept := it.SeekGE(first), p.moves.List[:0]
+		for i := 0; i < len(p.moves.List) && ok && unread == nil; i++ {
+			stored, old, _ := p.move(&p.moves.List[i])
+			var value []byte
+			if ok = advanceTo(it, stored); ok {
+				value, unread = it.ValueAndErr()
+			}
+			if ok && bytes.Equal(it.Key(), stored) && bytes.Equal(value, old) {
+				kept = append(kept, p.moves.List[i])
+			}
+		}
+		p.moves.List = kept
+	})
+	return cmp.Or(err, unread)
+}
+
 func (p *piece) writePointers() error {
 	if len(p.moves.List) == 0 {
 		return nil
 	}
-	it, err := p.e.db.NewIter(&pebble.IterOptions{UpperBound: []byte{dataPrefix + 1}})
+	table, err := p.createTable()
 	if err != nil {
 		return err
 	}
-	table, err := p.createTable()
-	if err != nil {
-		return errors.Join(err, it.Close())
+	for i := 0; i < len(p.moves.List) && err == nil; i++ {
+		stored, _, moved := p.move(&p.moves.List[i])
+		err = table.Set(stored, moved)
 	}
-	unchanged := p.ingests == p.e.receipts.ingests
-	ok := unchanged || it.SeekGE(p.moves.Key(&p.moves.List[0]))
-	for i := 0; i < len(p.moves.List) && ok && err == nil; i++ {
-		stored, pointers := p.moves.Key(&p.moves.List[i]), p.moves.Value(&p.moves.List[i])
-		old, moved := pointers[:len(pointers)/2], pointers[len(pointers)/2:]
-		if unchanged {
-			err = table.Set(stored, moved)
-		} else if ok = advanceTo(it, stored); ok && bytes.Equal(it.Key(), stored) && bytes.Equal(it.Value(), old) {
-			err = table.Set(stored, moved)
-		}
-	}
-	return errors.Join(err, it.Close(), table.Close())
+	return errors.Join(err, table.Close())
 }
 
 func (p *piece) writeList(added []valuefile.Info) error {

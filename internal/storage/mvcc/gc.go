@@ -90,6 +90,7 @@ type gcPass struct {
 	tally Tally
 	// lastToGo is the latest GC threshold at which an entry that is left will be garbage.
 	lastToGo int64
+	deletes  tombstoneWalk
 
 	// The rest is about the key that the pass has reached.
 	owner, key []byte
@@ -111,11 +112,11 @@ func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err err
 	if s.done {
 		return g, true, nil
 	}
-	g.extent.lower, g.extent.upper = v.lower, v.upper
+	g.extent.lower, g.extent.upper, s.deletes.set = v.lower, v.upper, v.tombstones
 	defer func() { s.tally.StoredBytes -= g.exported }()
 	ok := v.resume(s.next)
 	for n := 0; ok && (n < opts.MaxKeys || opts.MaxKeys == 0); n++ {
-		if err := s.visit(v.it, v.tombstones, opts, g); err != nil {
+		if err := s.visit(v.it, &opts, g); err != nil {
 			return nil, false, err
 		}
 		ok = v.it.Next()
@@ -141,7 +142,7 @@ func (v *View) Tally() Tally {
 	return t
 }
 
-func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *Garbage) error {
+func (s *gcPass) visit(it *iterator, opts *GCOptions, g *Garbage) error {
 	stored, size := it.Key(), g.weigh(it)
 	e, err := parseEntry(stored)
 	if err != nil {
@@ -156,7 +157,7 @@ func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *G
 	s.tally.StoredBytes += entrySize(len(stored), size)
 	switch {
 	case e.kind == kindVersion:
-		if end := s.visitVersion(stored, size, tombstones, opts.GCThreshold, g); e.timestamp <= opts.Closed && opts.Closed < end {
+		if end := s.visitVersion(stored, size, opts.GCThreshold, g); e.timestamp <= opts.Closed && opts.Closed < end {
 			_, valueSize, err := it.outline()
 			s.tally.LiveBytes += LiveSize(s.key, nil) + int64(valueSize)
 			return err
@@ -177,9 +178,9 @@ func (s *gcPass) visit(it *iterator, tombstones Tombstones, opts GCOptions, g *G
 }
 
 // visitVersion returns the time until which the version gives its key a value.
-func (s *gcPass) visitVersion(stored []byte, size int, tombstones Tombstones, threshold int64, g *Garbage) (end int64) {
+func (s *gcPass) visitVersion(stored []byte, size int, threshold int64, g *Garbage) (end int64) {
 	ts, isDeletion := timestampOf(stored), size == nonceSize
-	replaced, deleted := s.newer, tombstones.firstAfter(s.key, ts)
+	replaced, deleted := s.newer, s.deletes.firstAfter(s.key, ts)
 	s.newer, end = ts, min(replaced, deleted)
 	if isDeletion {
 		end = ts

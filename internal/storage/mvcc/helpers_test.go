@@ -131,7 +131,7 @@ func receive(t testing.TB, e *Engine, from *View, s keys.Span, maxBytes int) *Im
 
 // collect runs a whole sweep.
 func collect(t testing.TB, e *Engine, s keys.Span, tombstones Tombstones, opts GCOptions) Tally {
-	v := must(e.Pin(s, tombstones))
+	v := must(e.PinForScan(s, tombstones))
 	defer v.Close()
 	for {
 		g, done, err := v.FindGarbage(opts)

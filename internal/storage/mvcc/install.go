@@ -80,8 +80,8 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 	if err := e.syncPacks(); err != nil {
 		return err
 	}
-	stored, _, values, unread := e.NewBatch().survey(lower, upper) // what cannot be read is cleared all the same
-	e.noteCleared(values, len(stored) > maxPointClear || unread != nil)
+	found, unread := e.NewBatch().survey(lower, upper) // what cannot be read is cleared all the same
+	e.noteCleared(found.values, found.inPart || unread != nil)
 	metaPath := e.newTablePath(0) // not beside the import, whose budget cannot know its size (R13)
 	defer e.remove(metaPath)
 	moved, err := i.values.MoveIn()

@@ -48,6 +48,10 @@ func (l *lingering) leaveBuffers(before uint64) {
 			if v.it.layers[layer].Number >= before {
 				break
 			}
+			if v.merge != nil { // the next step seeks again, through Pebble
+				v.it.tables, v.it.key, v.it.tablesKey = v.it.pebble, nil, nil
+				v.closeMerge()
+			}
 			v.it.copyLayer(layer)
 		}
 		v.using.Unlock()

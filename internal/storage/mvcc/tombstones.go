@@ -247,6 +247,32 @@ func (n *tombstoneNode) firstBetween(key []byte, after, before int64) int64 {
 	return n.right.firstBetween(key, after, n.left.firstBetween(key, after, before))
 }
 
+// A tombstoneWalk is firstAfter for keys that come in order. All between two edges of spans are under the same tombstones.
+type tombstoneWalk struct {
+	set   Tombstones
+	edges [][]byte // those still ahead, or nil before the first search
+	// Since the last edge, first has been found to be the earliest that is later than after.
+	after, first int64
+}
+
+func (w *tombstoneWalk) firstAfter(key []byte, ts int64) int64 {
+	if w.set.newest <= ts {
+		return never
+	} else if w.edges == nil {
+		for _, t := range w.set.all() {
+			w.edges = append(w.edges, t.span.Start, t.span.End)
+		}
+		slices.SortFunc(w.edges, bytes.Compare)
+	}
+	for len(w.edges) > 0 && bytes.Compare(w.edges[0], key) <= 0 {
+		w.edges, w.first = w.edges[1:], 0
+	}
+	if ts < w.after || ts >= w.first {
+		w.after, w.first = ts, w.set.firstAfter(key, ts)
+	}
+	return w.first
+}
+
 // visible returns v if it gives key a value at the given time, and otherwise
 // the zero Version. v is the key's newest version at that time.
 func (t Tombstones) visible(key []byte, v Version, at int64) Version {

@@ -22,7 +22,7 @@ import (
 type View struct {
 	e            *Engine
 	it           *iterator
-	merge        *pointread.Merge // nil unless it is only for scans
+	merge        *pointread.Merge // nil unless it is from PinForScan
 	span         keys.Span
 	lower, upper []byte // the span, as stored keys
 	tombstones   Tombstones
@@ -52,8 +52,8 @@ func (b *Batch) Pin(span keys.Span, tombstones Tombstones) (*View, error) {
 	return b.e.pin(span, tombstones, &b.changes)
 }
 
-// PinForScan opens a view that can only Scan, and does so faster. It is for requests: it keeps
-// every table's filter and index in memory until it is closed.
+// PinForScan opens a view that can only Scan or FindGarbage, and does so faster. It keeps every
+// table's filter and index in memory until it is closed, or has lingered past a flush.
 func (e *Engine) PinForScan(span keys.Span, tombstones Tombstones) (*View, error) {
 	merge := e.tables.NewMerge()
 	v, err := e.pin(span, tombstones, nil)
@@ -93,6 +93,10 @@ func (v *View) Close() {
 		_ = v.it.Close() // the call that met an error has returned it
 		v.it = nil
 	}
+	v.closeMerge()
+}
+
+func (v *View) closeMerge() {
 	if v.merge != nil {
 		v.merge.Close()
 		v.merge = nil
