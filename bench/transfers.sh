@@ -3,6 +3,7 @@
 # every commit on a majority. Prints a line for each rate; 0 is a closed loop.
 #
 #   transfers.sh seam|postgres|postgres-batched RATE[,RATE...] [FLAGS FOR THE DRIVER]
+#   transfers.sh postgres-ledger 0 [FLAGS]   the main job's mix in place of transfers, to compare with "job.sh peak"
 #
 # The servers get twelve CPUs from FIRST_CPU on (0), and the driver DRIVER_CPUS (12-19). Their data
 # goes under DATA (../bin/bench), which must be on a real disk with 8 GB free. SEAM and POSTGRES_DRIVER name
@@ -81,7 +82,7 @@ start_postgres() {
 # ticks sums the CPU time of the servers and of their children, in hundredths of a second.
 ticks() {
 	for pid in "${pids[@]}" $(pgrep -P "$(IFS=,; echo "${pids[*]}")"); do cat "/proc/$pid/stat" || true; done |
-		sed 's/.*) //' | awk '{ sum += $12 + $13 } END { print sum }'
+		sed 's/.*) //' | awk '{ sum += $12 + $13 + $14 + $15 } END { print sum }'
 }
 
 # coordinator is the number of the server that has run the most transactions.
@@ -96,16 +97,17 @@ seam)
 	[[ ${SEAM:-} ]] || go -C .. build -buildvcs=false -o "${SEAM:=$dir/seam}" ./cmd/seam
 	driver=("$SEAM" bench transfers --json --ranges 1000 --settle 8s)
 	;;
-postgres | postgres-batched)
+postgres | postgres-batched | postgres-ledger)
 	[[ ${POSTGRES_DRIVER:-} ]] || go -C postgres build -mod=mod -buildvcs=false -o "${POSTGRES_DRIVER:=$dir/driver}" .
 	driver=("$POSTGRES_DRIVER" --addr 127.0.0.1:9111)
-	[[ $system == postgres ]] || driver+=(--batch 1000 --connections 1)
+	[[ $system != postgres-batched ]] || driver+=(--batch 1000 --connections 1)
+	[[ $system != postgres-ledger ]] || driver+=(--ledger 127.0.0.1:9112,127.0.0.1:9113 --connections 6 --concurrency 6000)
 	;;
 *) echo "unknown system $system" >&2 && exit 2 ;;
 esac
 
 for rate in ${rates//,/ }; do
-	((${#pids[@]})) || "start_${system%-batched}"
+	((${#pids[@]})) || "start_${system%-*}"
 	spent=0
 	while read -r line; do
 		if [[ $line == running* ]] && ((spent == 0)); then
@@ -116,6 +118,10 @@ for rate in ${rates//,/ }; do
 		last=$line
 	done < <(taskset -c "${DRIVER_CPUS:-12-19}" "${driver[@]}" --accounts 1000000 --duration "${seconds}s" --rate "$rate" "$@" 2>&1 >"$dir/report")
 	field() { grep -o "\"$1\":[0-9.e+]*" "$dir/report" | head -1 | cut -d: -f2; }
+	if [[ $system == postgres-ledger && -s $dir/report ]]; then
+		echo "$system $* ops/s=$(field ops_per_s) cpu/op=$(awk "BEGIN { printf \"%.1f\", $spent * 1e4 / $seconds / $(field ops_per_s) }")us"
+		continue
+	fi
 	[[ $(field wrong_answers) == 0 && $(field audits) != 0 ]] || { echo "$system at $rate is VOID: ${last:-}" >&2 && exit 1; }
 	printf '%s %s offered=%s paid/s=%.0f p50=%.1fms p99=%.1fms p99.9=%.1fms max=%.0fms declined=%s errors=%s cpu/transfer=%.0fus\n' "$system" "$*" "$rate" \
 		"$(field ops_per_s)" "$(field p50_ms)" "$(field p99_ms)" "$(field p999_ms)" "$(field max_ms)" "$(field declined)" "$(field errors)" \

@@ -5,6 +5,7 @@ go 1.26.8
 require (
 	github.com/jackc/pgx/v5 v5.13.0
 	github.com/seamkv/seam v0.0.0
+	golang.org/x/sync v0.25.0
 )
 
 require (

@@ -1,5 +1,6 @@
 // Postgres runs the workload of "seam bench transfers", with the same driver and the same
-// checks, against PostgreSQL. It drops everything in the database. See ../README.md.
+// checks, against PostgreSQL. With --ledger it runs the mix of "seam bench ledger" instead.
+// It drops everything in the database. See ../README.md.
 package main
 
 import (
@@ -13,6 +14,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -25,6 +27,11 @@ var schema string
 
 // patience is how long a transfer may wait for a connection, as long as Seam's are retried.
 const patience = 10 * time.Second
+
+// Only a nested loop locks a batch's rows in order.
+const nestedLoops = "&plan_cache_mode=force_generic_plan&enable_hashjoin=off&enable_mergejoin=off"
+
+func urlOf(addr string) string { return "postgres://postgres@" + addr + "/postgres?sslmode=disable" }
 
 func main() {
 	log.SetFlags(0)
@@ -41,8 +48,18 @@ func main() {
 	flag.Float64Var(&cfg.Rate, "rate", cfg.Rate, "transfers a second; 0 is a closed loop")
 	flag.IntVar(&cfg.Concurrency, "concurrency", cfg.Concurrency, "transfers in flight in a closed loop")
 	flag.DurationVar(&cfg.Duration, "duration", cfg.Duration, "how long to measure")
+	standbys := flag.String("ledger", "", "run the main job's mix in a closed loop, with these standbys for follower reads, as `ADDR,...`")
 	flag.Parse()
-	b.url, cfg.Seed = "postgres://postgres@"+*addr+"/postgres?sslmode=disable", rand.Uint64()
+	if *standbys != "" {
+		l := ledger{*addr, strings.Split(*standbys, ","), cfg.Accounts, b.connections, cfg.Concurrency / b.connections, cfg.Skew, cfg.Duration}
+		rate, err := l.run(context.Background())
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Printf("{\"ops_per_s\":%.0f}\n", rate)
+		return
+	}
+	b.url, cfg.Seed = urlOf(*addr), rand.Uint64()
 	var phase transfers.Phase
 	cfg.Progress = func(p transfers.Progress) {
 		if p.Phase != phase {
@@ -87,8 +104,7 @@ func (b *bank) Open(ctx context.Context, cfg transfers.Config) (err error) {
 		}
 	}
 	for range b.connections {
-		// Only a nested loop locks a batch's rows in order.
-		conn, err := pgx.Connect(ctx, b.url+"&plan_cache_mode=force_generic_plan&enable_hashjoin=off&enable_mergejoin=off")
+		conn, err := pgx.Connect(ctx, b.url+nestedLoops)
 		if err != nil {
 			return err
 		}
