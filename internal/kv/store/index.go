@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -19,7 +20,7 @@ type index struct {
 	mu       sync.RWMutex
 	_        prefetch.Gap
 	replicas map[uint64]*replica.Replica
-	// sorted is the replicas by ID, or nil if one has come or gone since.
+	// sorted is the replicas by ID, once that has been asked for. Sorting them again at each split would hold up every worker.
 	sorted []*replica.Replica
 	// holders is replaced under mu, and read without it.
 	holders atomic.Pointer[keys.Map[*replica.Replica]]
@@ -35,14 +36,27 @@ func (x *index) init() {
 func (x *index) add(r *replica.Replica) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.replicas[r.RangeID()], x.sorted = r, nil
+	if x.replicas[r.RangeID()] = r; x.sorted != nil {
+		from, to := x.placeOf(r.RangeID())
+		x.sorted = slices.Replace(x.sorted, from, to, r)
+	}
 }
 
 func (x *index) remove(r *replica.Replica) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	delete(x.replicas, r.RangeID())
-	x.sorted = nil
+	from, to := x.placeOf(r.RangeID())
+	x.sorted = slices.Delete(x.sorted, from, to)
+}
+
+// placeOf returns the part of sorted that has a range's replica, which is empty if none is there.
+func (x *index) placeOf(rangeID uint64) (from, to int) {
+	at, found := slices.BinarySearchFunc(x.sorted, rangeID, func(r *replica.Replica, id uint64) int { return cmp.Compare(r.RangeID(), id) })
+	if found {
+		return at, at + 1
+	}
+	return at, at
 }
 
 func (x *index) get(rangeID uint64) *replica.Replica {

@@ -29,14 +29,16 @@ type Store interface {
 type arrival struct {
 	batch    wire.Batch
 	question wire.ReadIndexRequest
+	claims   []uint64
 }
 
 var arrivals = sync.Pool{New: func() any { return new(arrival) }}
 
 func (a *arrival) decode(frame []byte) error {
-	a.batch.ReadIndexRequest = &a.question
+	// The decoder would replace a list that is empty.
+	a.batch.ReadIndexRequest, a.question.Claims = &a.question, append(a.claims[:0], 0)
 	err := a.batch.Decode(frame)
-	if len(a.question.Claims) == 0 {
+	if a.claims, a.question.Claims = a.question.Claims, a.question.Claims[1:]; len(a.question.Claims) == 0 {
 		a.batch.ReadIndexRequest = nil
 	}
 	return err
@@ -44,7 +46,7 @@ func (a *arrival) decode(frame []byte) error {
 
 func (a *arrival) release() {
 	clear(a.batch.Frames)
-	*a = arrival{wire.Batch{Frames: a.batch.Frames[:0]}, wire.ReadIndexRequest{Claims: a.question.Claims[:0]}}
+	*a = arrival{batch: wire.Batch{Frames: a.batch.Frames[:0]}, claims: a.claims}
 	arrivals.Put(a)
 }
 
