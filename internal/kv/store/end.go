@@ -13,6 +13,7 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/store/remains"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
@@ -30,7 +31,7 @@ type Ending struct {
 	// in is the incarnation that the store had ended in when it was opened, or 0. heard is its hearsay from then.
 	in    uint64
 	heard *salvage.Survivor
-	log   *stoppedLog
+	log   *remains.Log
 }
 
 // Ending returns the part of the store that a salvage speaks to.
@@ -38,7 +39,7 @@ func (s *Store) Ending() *Ending { return &s.ending }
 
 func (s *opening) readEnded(cfg Config, identity *wire.Identity) error {
 	s.ending.s = s.Store
-	s.ending.heard, s.ending.log = new(salvage.Survivor), &stoppedLog{disk: cfg.FS.Unwrap(), dir: cfg.Dir, store: identity.Store}
+	s.ending.heard, s.ending.log = new(salvage.Survivor), &remains.Log{FS: cfg.FS.Unwrap(), Dir: cfg.FS.PathJoin(cfg.Dir, LogFolder), Store: identity.Store}
 	if RemainsEnded(cfg.FS, cfg.Dir) { // and it has been mended since
 		s.ending.in = identity.Incarnation
 	}
@@ -174,7 +175,7 @@ func (e *Ending) Salvage(req *salvage.Request, read func(salvage.Disk) (*salvage
 		return nil, errNotPlanned
 	}
 	err = e.s.whileOpen(func() (err error) {
-		resp, err = read(salvageDisk(e.s.env.Engine, e.log, replay{load: e.draft, rebuilt: e.s.env.Rebuilt, lent: req.Lent}))
+		resp, err = read(remains.Store{Engine: e.s.env.Engine, Log: e.log, Load: e.draft, Rebuilt: e.s.env.Rebuilt, IsDamage: isDamage}.Disk(req.Lent))
 		return err
 	})
 	return resp, err
@@ -182,19 +183,15 @@ func (e *Ending) Salvage(req *salvage.Request, read func(salvage.Disk) (*salvage
 
 var errNotPlanned = errors.New("the node does not run the ended store that the plan was made from")
 
-func salvageDisk(engine *mvcc.Engine, log *stoppedLog, p replay) salvage.Disk {
-	return salvage.Disk{Engine: engine, Replay: p.run, Stretches: log.outline, Entries: log.entries, IsDamage: isDamage}
-}
-
-func (e *Ending) draft(rangeID uint64) *draft {
+func (e *Ending) draft(rangeID uint64) *remains.Draft {
 	r := e.s.index.get(rangeID)
 	if r == nil || !r.View().State.HasData() {
 		return nil
 	}
 	e.s.world.Lock()
 	defer e.s.world.Unlock()
-	d := &draft{Machine: r.CloneMachine(), applied: r.Raft().Applied().Index}
-	d.tail, d.unread = r.Raft().Log().Unapplied()
+	d := &remains.Draft{Machine: r.CloneMachine(), Applied: r.Raft().Applied().Index}
+	d.Tail, d.Unread = r.Raft().Log().Unapplied()
 	return d
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,8 +16,8 @@ import (
 	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/replica/apply"
 	"github.com/seamkv/seam/internal/kv/salvage"
+	"github.com/seamkv/seam/internal/kv/store/remains"
 	"github.com/seamkv/seam/internal/storage/mvcc"
-	"github.com/seamkv/seam/internal/storage/raftlog"
 )
 
 // endedFile stands for the record of its end in a store that cannot open.
@@ -30,10 +29,12 @@ type Remains struct {
 	// Cluster is empty if nothing says whose the store is.
 	Cluster string
 
-	log      *stoppedLog
+	disk     vfs.FS
+	dir      string
+	log      *remains.Log
 	engine   *mvcc.Engine
 	rebuilt  int64
-	drafts   map[uint64]*draft
+	drafts   map[uint64]*remains.Draft
 	survivor *salvage.Survivor
 }
 
@@ -41,10 +42,11 @@ type Remains struct {
 // founder is the cluster's, or 0 if its first entries may have an older format.
 func OpenRemains(cfg Config, id, founder uint64, cause error) (*Remains, error) {
 	r := &Remains{
-		Cluster: cfg.Affiliation.Cluster, log: &stoppedLog{disk: cfg.FS, dir: cfg.Dir}, drafts: map[uint64]*draft{},
+		Cluster: cfg.Affiliation.Cluster, disk: cfg.FS, dir: cfg.Dir,
+		log: &remains.Log{FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, LogFolder)}, drafts: map[uint64]*remains.Draft{},
 		survivor: &salvage.Survivor{Store: id, Damaged: true, Borrows: true, Broken: cause.Error()},
 	}
-	_, err := r.log.read()
+	writers, err := r.log.Writers()
 	if err != nil {
 		return nil, err
 	} else if err = r.readEngine(cfg); isDamage(err) {
@@ -53,10 +55,10 @@ func OpenRemains(cfg Config, id, founder uint64, cause error) (*Remains, error) 
 	} else if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	if writers := slices.Sorted(maps.Keys(r.log.byStore)); r.survivor.Store == 0 && len(writers) == 1 {
+	if r.survivor.Store == 0 && len(writers) == 1 {
 		r.survivor.Store = writers[0]
 	}
-	r.log.store = r.survivor.Store
+	r.log.Store = r.survivor.Store
 	if err != nil && founder != 0 && founder == r.survivor.Store {
 		if err := r.refound(); err != nil {
 			return nil, errors.Join(err, r.Close())
@@ -68,7 +70,7 @@ func OpenRemains(cfg Config, id, founder uint64, cause error) (*Remains, error) 
 // refound gives a founder that has lost its engine the empty range that it began with, if its log goes back to that.
 func (r *Remains) refound() (err error) {
 	id, origin := r.survivor.Store, rangestate.Origin
-	if !slices.ContainsFunc(r.log.byStore[id], func(s *raftlog.Stretch) bool { return s.Range == rangestate.FirstRange && s.First() == origin.Index+1 }) {
+	if !r.log.BeginsAt(rangestate.FirstRange, origin.Index+1) {
 		return nil
 	}
 	_ = r.Close() // it was only read
@@ -79,12 +81,12 @@ func (r *Remains) refound() (err error) {
 	m.Install(state, eval.State{})
 	described := &salvage.Replica{Id: state.Range.Members[0].Replica, Last: origin.Wire()}
 	described.Follow(state, origin, nil)
-	r.survivor.Replicas, r.drafts = []*salvage.Replica{described}, map[uint64]*draft{rangestate.FirstRange: {Machine: &m, applied: origin.Index}}
+	r.survivor.Replicas, r.drafts = []*salvage.Replica{described}, map[uint64]*remains.Draft{rangestate.FirstRange: {Machine: &m, Applied: origin.Index}}
 	return nil
 }
 
 func (r *Remains) readEngine(cfg Config) (err error) {
-	r.engine, err = mvcc.OpenRemains(layDisks(cfg.FS, cfg.Dir, lenient, nil).engine, cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
+	r.engine, err = mvcc.OpenRemains(layDisks(cfg.FS, cfg.Dir, remains.Lenient, nil).engine, cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
 		CacheBytes: memory.PlanFor(cfg.Settings.NodeMemory).EngineCache, MemTableBytes: cfg.memTableBytes(),
 	})
 	if err != nil {
@@ -138,14 +140,14 @@ func (r *Remains) load(state rangestate.State, replica uint64) error {
 		Complete: m.Data.Locks.Resolved(m.Data.Closed), InDoubt: m.Data.InDoubt(), Intact: m.Data.Intact,
 	}
 	described.Follow(state, applied, nil)
-	r.survivor.Replicas, r.drafts[state.Range.Id] = append(r.survivor.Replicas, described), &draft{Machine: &m, applied: applied.Index}
+	r.survivor.Replicas, r.drafts[state.Range.Id] = append(r.survivor.Replicas, described), &remains.Draft{Machine: &m, Applied: applied.Index}
 	return nil
 }
 
 // Survivor describes the remains.
 func (r *Remains) Survivor() *salvage.Survivor {
 	v := proto.CloneOf(r.survivor)
-	v.Ended = RemainsEnded(r.log.disk, r.log.dir)
+	v.Ended = RemainsEnded(r.disk, r.dir)
 	return v
 }
 
@@ -157,7 +159,7 @@ func RemainsEnded(disk vfs.FS, dir string) bool {
 
 // End records that the cluster has ended, so that the store serves nobody even if it is mended (R36).
 func (r *Remains) End() error {
-	disk, dir := r.log.disk, r.log.dir
+	disk, dir := r.disk, r.dir
 	if !RemainsEnded(disk, dir) {
 		file, err := disk.Create(disk.PathJoin(dir, endedFile), vfs.WriteCategoryUnspecified)
 		if err != nil {
@@ -171,15 +173,15 @@ func (r *Remains) End() error {
 
 // Salvage is as for a Store.
 func (r *Remains) Salvage(req *salvage.Request, read func(salvage.Disk) (*salvage.Response, error)) (*salvage.Response, error) {
-	if req.Store != r.survivor.Store || req.Incarnation != 0 || !RemainsEnded(r.log.disk, r.log.dir) {
+	if req.Store != r.survivor.Store || req.Incarnation != 0 || !RemainsEnded(r.disk, r.dir) {
 		return nil, errNotPlanned
 	}
-	return read(salvageDisk(r.engine, r.log, replay{load: r.draft, rebuilt: r.rebuilt, lent: req.Lent}))
+	return read(remains.Store{Engine: r.engine, Log: r.log, Load: r.draft, Rebuilt: r.rebuilt, IsDamage: isDamage}.Disk(req.Lent))
 }
 
-func (r *Remains) draft(rangeID uint64) *draft {
+func (r *Remains) draft(rangeID uint64) *remains.Draft {
 	if d := r.drafts[rangeID]; d != nil {
-		return &draft{Machine: d.Clone(), applied: d.applied}
+		return &remains.Draft{Machine: d.Clone(), Applied: d.Applied}
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/kv/store/remains"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/raftlog"
@@ -159,7 +160,7 @@ func (w watchedFS) List(dir string) ([]string, error) {
 }
 
 func (w watchedFS) check(name string, err error) {
-	if OfTheMedium(err) {
+	if remains.OfTheMedium(err) {
 		w.fail(&ReadError{Path: name, Err: err})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/store/remains"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
@@ -81,7 +82,7 @@ func (f Folder) salvage(path string) (content []byte, patched bool, err error) {
 			if n == len(sector) {
 				return true
 			}
-			if clear(sector); !store.OfTheMedium(failure) {
+			if clear(sector); !remains.OfTheMedium(failure) {
 				err = failure
 			}
 			return false

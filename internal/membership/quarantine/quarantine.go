@@ -14,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/kv/store"
+	"github.com/seamkv/seam/internal/kv/store/remains"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
@@ -59,11 +60,11 @@ func (f Folder) Diagnose(cause error) *Verdict {
 // away fails everything, perhaps on all nodes at once, and comes back whole.
 func (f Folder) lost(read *store.ReadError) bool {
 	for range rereads {
-		if err := f.read(read.Path, read.Offset, read.Length); !store.OfTheMedium(err) || !f.works() {
+		if err := f.read(read.Path, read.Offset, read.Length); !remains.OfTheMedium(err) || !f.works() {
 			return false
 		}
 	}
-	return store.OfTheMedium(f.read(read.Path, read.Offset, read.Length)) // or the volume came back just now
+	return remains.OfTheMedium(f.read(read.Path, read.Offset, read.Length)) // or the volume came back just now
 }
 
 // Readable reports whether a read that has failed now succeeds. A verdict that rested on it no longer holds.

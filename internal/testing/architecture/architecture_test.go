@@ -28,7 +28,7 @@ var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepa
 	storage/valuefile storage/buffer storage/mvcc txn/locks kv/eval kv/snapshot/staging storage/raftlog kv/storeenv kv/rangestate kv/legacy/internal/oldpb
 	kv/legacy/internal/oldholds kv/legacy/internal/oldeval kv/legacy kv/raftgroup storage/backup kv/salvage kv/controller
 	kv/replica/lifecycle kv/replica/apply kv/replica/consistency kv/replica/admission kv/replica kv/readindex kv/snapshot/transfer
-	kv/store membership/quarantine membership/farewell`)
+	kv/store/remains kv/store membership/quarantine membership/farewell`)
 
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.

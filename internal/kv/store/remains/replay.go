@@ -1,4 +1,4 @@
-package store
+package remains
 
 import (
 	"cmp"
@@ -16,27 +16,27 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
-// A draft is a copy of a replica, to which a salvage applies entries.
-type draft struct {
+// A Draft is a copy of a replica, to which a salvage applies entries.
+type Draft struct {
 	*apply.Machine
-	applied uint64
-	// tail is the entries after that. If it ends early, unread may say why.
-	tail   []raftgroup.Entry
-	unread error
+	Applied uint64
+	// Tail is the entries after that. If it ends early, Unread may say why.
+	Tail   []raftgroup.Entry
+	Unread error
 	recipe *salvage.Recipe
 }
 
 // replay works out one source, in a batch that is never committed.
 type replay struct {
 	// load returns nil if the store has no data of a range.
-	load    func(rangeID uint64) *draft
+	load    func(rangeID uint64) *Draft
 	rebuilt int64
 	lent    []*salvage.Lent
 
 	b      *mvcc.Batch
 	source *salvage.Source
 	visit  salvage.Visitor
-	drafts map[uint64]*draft
+	drafts map[uint64]*Draft
 	// began is where the source's own replica did, and holes are those that the batch goes round by now.
 	began uint64
 	holes []*salvage.Hole
@@ -44,15 +44,15 @@ type replay struct {
 
 // run is a salvage.Disk's Replay. An entry of an older format shows none of its writes. The data that is returned has the present format.
 func (p replay) run(b *mvcc.Batch, source *salvage.Source, visit salvage.Visitor) (*eval.State, error) {
-	p.b, p.source, p.visit, p.drafts = b, source, visit, map[uint64]*draft{}
+	p.b, p.source, p.visit, p.drafts = b, source, visit, map[uint64]*Draft{}
 	d, err := p.draft(source.GetRange())
 	if err != nil {
 		return nil, err
 	} else if d == nil {
 		return nil, fmt.Errorf("the store has no replica of range %d", source.GetRange())
 	}
-	p.began = d.applied
-	visit(d.applied, nil, &d.Data)
+	p.began = d.Applied
+	visit(d.Applied, nil, &d.Data)
 	if err := p.advance(d, source.Through); err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (p replay) run(b *mvcc.Batch, source *salvage.Source, visit salvage.Visitor
 }
 
 // draft returns a range's, or nil if the store has none and no recipe makes one.
-func (p *replay) draft(rangeID uint64) (*draft, error) {
+func (p *replay) draft(rangeID uint64) (*Draft, error) {
 	if d, ok := p.drafts[rangeID]; ok {
 		return d, nil
 	}
@@ -86,29 +86,29 @@ func (p *replay) recipe(rangeID uint64) *salvage.Recipe {
 	return &salvage.Recipe{}
 }
 
-func (p *replay) add(d *draft) {
+func (p *replay) add(d *Draft) {
 	d.recipe = p.recipe(d.Desc().Id)
-	d.tail, p.drafts[d.Desc().Id] = d.recipe.Log(d.tail, p.lent), d
+	d.Tail, p.drafts[d.Desc().Id] = d.recipe.Log(d.Tail, p.lent), d
 }
 
-func (p *replay) advance(d *draft, through uint64) error {
-	for ; d.applied < through; d.applied, d.tail = d.applied+1, d.tail[1:] {
+func (p *replay) advance(d *Draft, through uint64) error {
+	for ; d.Applied < through; d.Applied, d.Tail = d.Applied+1, d.Tail[1:] {
 		var err error
-		if len(d.tail) == 0 || d.tail[0].Index != d.applied+1 {
-			err = cmp.Or(d.unread, fmt.Errorf("%w: it is missing", apply.ErrUndecodable))
+		if len(d.Tail) == 0 || d.Tail[0].Index != d.Applied+1 {
+			err = cmp.Or(d.Unread, fmt.Errorf("%w: it is missing", apply.ErrUndecodable))
 		} else {
-			err = p.apply(d, d.tail[0])
+			err = p.apply(d, d.Tail[0])
 		}
 		if _, another := err.(*salvage.Stuck); another {
 			return err
 		} else if err != nil {
-			return &salvage.Stuck{Range: d.Desc().Id, Span: d.Span(), Through: d.applied, Err: err}
+			return &salvage.Stuck{Range: d.Desc().Id, Span: d.Span(), Through: d.Applied, Err: err}
 		}
 	}
 	return nil
 }
 
-func (p *replay) apply(d *draft, e raftgroup.Entry) error {
+func (p *replay) apply(d *Draft, e raftgroup.Entry) error {
 	scratch := new(apply.Scratch) // visit may keep the writes
 	writes, err := d.Decode(scratch, e.Writes)
 	if err == nil && writes != nil && !wire.Intact(e.Writes) {
@@ -138,8 +138,8 @@ func (p *replay) apply(d *draft, e raftgroup.Entry) error {
 
 // goRound prepares for an entry that may need a hole. Nothing may then apply twice, though the hole may have had
 // the record of a span delete, or a value so large that the writes after it were put off and proposed again.
-func (p *replay) goRound(d *draft, writes *wire.Writes) {
-	if d.applied == d.recipe.Exact {
+func (p *replay) goRound(d *Draft, writes *wire.Writes) {
+	if d.Applied == d.recipe.Exact {
 		p.holes = append(p.holes, d.recipe.Holes...)
 		for _, hole := range d.recipe.Holes {
 			p.b.GoRound(hole.Span())
@@ -154,7 +154,7 @@ func (p *replay) goRound(d *draft, writes *wire.Writes) {
 	})
 }
 
-func (p *replay) reshape(d *draft, e raftgroup.Entry) error {
+func (p *replay) reshape(d *Draft, e raftgroup.Entry) error {
 	c, next := e.Change, d.State.Apply(e.Change, e.Position)
 	if next == d.State {
 		return nil
@@ -163,7 +163,7 @@ func (p *replay) reshape(d *draft, e raftgroup.Entry) error {
 		if err == nil {
 			half := apply.New(state.Range.Id)
 			half.Install(state, data)
-			p.add(&draft{Machine: &half, applied: rangestate.Origin.Index})
+			p.add(&Draft{Machine: &half, Applied: rangestate.Origin.Index})
 		}
 		return err
 	}
@@ -178,7 +178,7 @@ func (p *replay) reshape(d *draft, e raftgroup.Entry) error {
 	}
 	if len(p.holes) == 0 { // what a merge brings in is applied data too, and may have batches
 		p.visit(p.began, nil, &right.Data)
-		p.visit(d.applied, nil, &d.Data)
+		p.visit(d.Applied, nil, &d.Data)
 	}
 	return d.Merge(next, right.Machine)
 }

@@ -1,6 +1,8 @@
-package store
+package remains
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,24 +16,24 @@ import (
 // lentAtOnce is about how many bytes of entries one answer has.
 const lentAtOnce = 4 << 20
 
-// stoppedLog is the files of a log that nothing writes any more, from which a salvage borrows.
-type stoppedLog struct {
-	disk vfs.FS
-	// dir is the store's folder. Frames that another store wrote are passed over.
-	dir   string
-	store uint64
+// Log is the files of a log that nothing writes any more, from which a salvage borrows.
+type Log struct {
+	FS vfs.FS
+	// Dir is the log's folder. Frames that another store wrote are passed over.
+	Dir   string
+	Store uint64
 
 	mu      sync.Mutex
 	byStore map[uint64][]*raftlog.Stretch
 }
 
-func (l *stoppedLog) read() (_ []*raftlog.Stretch, err error) {
+func (l *Log) read() (_ []*raftlog.Stretch, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byStore == nil {
-		l.byStore, err = raftlog.ReadStretches(lenient(l.disk), l.disk.PathJoin(l.dir, LogFolder))
+		l.byStore, err = raftlog.ReadStretches(Lenient(l.FS), l.Dir)
 	}
-	return l.byStore[l.store], err
+	return l.byStore[l.Store], err
 }
 
 // eachSound visits the entries from an index on that are as they were proposed.
@@ -42,7 +44,7 @@ func eachSound(s *raftlog.Stretch, from uint64, visit func(*salvage.Entry) bool)
 	})
 }
 
-func (l *stoppedLog) outline() (all []*salvage.Stretch, _ error) {
+func (l *Log) outline() (all []*salvage.Stretch, _ error) {
 	stretches, err := l.read()
 	for i := 0; i < len(stretches) && err == nil; i++ {
 		s := stretches[i]
@@ -67,7 +69,7 @@ func (l *stoppedLog) outline() (all []*salvage.Stretch, _ error) {
 	return all, err
 }
 
-func (l *stoppedLog) entries(loan *salvage.Loan) (entries []*salvage.Entry, _ error) {
+func (l *Log) entries(loan *salvage.Loan) (entries []*salvage.Entry, _ error) {
 	stretches, err := l.read()
 	last, size := loan.Last.GetIndex(), 0
 	for _, s := range stretches {
@@ -82,4 +84,15 @@ func (l *stoppedLog) entries(loan *salvage.Loan) (entries []*salvage.Entry, _ er
 		}
 	}
 	return entries, err
+}
+
+// Writers returns the stores that have frames in the log.
+func (l *Log) Writers() ([]uint64, error) {
+	_, err := l.read()
+	return slices.Sorted(maps.Keys(l.byStore)), err
+}
+
+// BeginsAt reports whether one of a range's stretches has its first entry at an index. It follows Writers.
+func (l *Log) BeginsAt(rangeID, index uint64) bool {
+	return slices.ContainsFunc(l.byStore[l.Store], func(s *raftlog.Stretch) bool { return s.Range == rangeID && s.First() == index })
 }

@@ -1,4 +1,4 @@
-package store
+package remains
 
 import (
 	"errors"
@@ -12,7 +12,8 @@ import (
 // lenientFS has zeros for the sectors that a disk cannot read, and lacks the files that it cannot open. Checksums judge the rest.
 type lenientFS struct{ vfs.FS }
 
-func lenient(disk vfs.FS) vfs.FS { return lenientFS{disk} }
+// Lenient returns such a view of a disk.
+func Lenient(disk vfs.FS) vfs.FS { return lenientFS{disk} }
 
 func (l lenientFS) Unwrap() vfs.FS { return l.FS }
 

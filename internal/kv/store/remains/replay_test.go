@@ -1,4 +1,4 @@
-package store
+package remains
 
 import (
 	"testing"
@@ -19,8 +19,8 @@ func TestReplayShowsTheBatchesThatAMergeBringsIn(t *testing.T) {
 	left.Install(rangestate.State{RangeState: &wire.RangeState{Range: &seampb.Descriptor{Id: 1, End: []byte("g")}, Merge: &wire.OpenMerge{Attempt: attempt}}}, eval.State{})
 	right.Install(rangestate.State{RangeState: &wire.RangeState{Range: &seampb.Descriptor{Id: 2, Start: []byte("g")}, Frozen: &wire.Freeze{Attempt: attempt}}}, eval.State{Locks: locks.NewTable(batch)})
 	merge := raftgroup.Entry{Position: rangestate.Position{Index: 11}, Change: &wire.Change{Commit: &wire.Commit{Freeze: right.State.Frozen, Right: right.Desc()}}}
-	drafts, shown := map[uint64]*draft{1: {Machine: &left, applied: 10, tail: []raftgroup.Entry{merge}}, 2: {Machine: &right, applied: 20}}, 0
-	p := replay{load: func(id uint64) *draft { return drafts[id] }}
+	drafts, shown := map[uint64]*Draft{1: {Machine: &left, Applied: 10, Tail: []raftgroup.Entry{merge}}, 2: {Machine: &right, Applied: 20}}, 0
+	p := replay{load: func(id uint64) *Draft { return drafts[id] }}
 	merged, err := p.run(nil, &salvage.Source{Range: 1, Through: 11}, func(index uint64, _ *wire.Writes, data *eval.State) {
 		if index <= 10 {
 			shown += len(data.Locks.Records())
