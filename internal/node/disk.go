@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/node/repair"
 )
 
 // The data folder holds these, and membership's two small files.
@@ -44,7 +45,7 @@ func (n *Node) takeFolder() error {
 	if _, err := n.cfg.FS.Stat(n.path(storeFolder)); err != nil {
 		n.syncParents(n.cfg.Dir)
 	}
-	n.undeclared = loadUndeclared(membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir})
+	n.undeclared = repair.LoadUndeclared(membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir})
 	n.fitToDisk()
 	return nil
 }

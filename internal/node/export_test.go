@@ -44,7 +44,7 @@ func (n *Node) SavePeers() error {
 // Held returns why the node holds a store that it does not run, or nil.
 func (n *Node) Held() error {
 	if b := n.broken.Load(); b != nil {
-		return b.cause
+		return b.Cause()
 	}
 	return nil
 }

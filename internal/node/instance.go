@@ -104,8 +104,8 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		FS: cfg.FS, Dir: n.path(storeFolder), Settings: cfg.Settings, SystemPolled: true, Workers: cfg.Workers, Seed: rand.Uint64(), Epoch: sleep.LastPoint(),
 		Network: in, Cluster: in.cluster, Directory: n.directory, SyncCounter: in.openSyncCounter, Counted: n.countedSyncs, Logger: cfg.Logger,
 		Loading: func(replicas int) { allowBookkeeping(replicas, replicas) },
-		Halted:  n.halted, LostSector: n.lostSector, BadPage: n.badPage, Spared: in.spared, OnSlowWrite: (&meter.SlowWrites{Logger: cfg.Logger}).Note,
-		Unproven: n.takingOver || saved.Copied(n.company()), Farewell: n.claimant.proof(), Recoverer: n.transactions.Recoverer(),
+		Halted:  n.attempts.Halted, LostSector: n.attempts.LostSector, BadPage: n.attempts.BadPage, Spared: in.spared, OnSlowWrite: (&meter.SlowWrites{Logger: cfg.Logger}).Note,
+		Unproven: n.attempts.TakingOver || saved.Copied(n.company()), Farewell: n.claimant.proof(), Recoverer: n.transactions.Recoverer(),
 		DiskBytes: int64(n.diskUsage().TotalBytes), Affiliation: saved.Affiliation(), Doubtful: in.doubtful, Disks: disks{in},
 		Versions: storeenv.Versions{Newest: cfg.versions().Newest, Cluster: in.version},
 	})
@@ -115,7 +115,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	in.id, in.keeper = in.store.ID(), farewell.NewKeeper(in.store.Store)
 	n.claimant.opened(in.store.Incarnation())
 	if saved.Identity() == nil && in.store.Restarted() && len(in.store.Replicas()) == 0 {
-		n.undeclared.add(&membership.Record{Store: in.id}) // a founder may have let it in as the power failed
+		n.undeclared.Add(&membership.Record{Store: in.id}) // a founder may have let it in as the power failed
 		return nil, errUnused
 	}
 	in.checkSpace()
@@ -265,7 +265,7 @@ func (in *instance) facts() *membership.Facts {
 	return &membership.Facts{
 		Build: in.n.cfg.Version, Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
 		Draining: in.n.server.Draining() || in.store.Damaged(), Shut: in.n.server.Shut(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
-		Ended: in.store.Ended(), SetAside: *in.n.undeclared.damaged.Load(),
+		Ended: in.store.Ended(), SetAside: in.n.undeclared.Damaged(),
 	}
 }
 

@@ -22,12 +22,12 @@ import (
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/cluster/directory"
-	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/net/preauth"
 	"github.com/seamkv/seam/internal/net/socket"
 	"github.com/seamkv/seam/internal/net/transport"
+	"github.com/seamkv/seam/internal/node/repair"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/expiry"
 	"github.com/seamkv/seam/internal/serve/backupapi"
@@ -73,9 +73,10 @@ type Node struct {
 	// started on a full disk or a broken store, until one opens.
 	instance           atomic.Pointer[instance]
 	reopened, rebuilds atomic.Uint64
-	broken             atomic.Pointer[broken]
+	broken             atomic.Pointer[repair.Broken]
 	lastKept           atomic.Pointer[kept]
-	undeclared         *undeclared
+	// undeclared belongs to the running instance's disown, and between instances to supervise.
+	undeclared *repair.Undeclared
 
 	// readings outlast a store, which is asked about again once it has stopped.
 	readings admin.Readings
@@ -84,14 +85,8 @@ type Node struct {
 	// claiming is set while the store waits for its keepers.
 	claiming atomic.Bool
 
-	// These belong to supervise. They last as long as the process, so a restart tries those replicas again.
-	halted     []*store.ReplicaError
-	lostSector *store.ReadError
-	badPage    error
-	// retried is the damage for which the only node has opened its store again.
-	retried []string
-	// takingOver is set while an ousted store is opened in a new incarnation.
-	takingOver bool
+	// These belong to supervise.
+	attempts repair.Attempts
 	// supervised is set once Start is over.
 	supervised bool
 

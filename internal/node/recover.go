@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
@@ -13,23 +12,14 @@ import (
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/membership/quarantine"
+	"github.com/seamkv/seam/internal/node/repair"
 	"github.com/seamkv/seam/internal/storage/mvcc"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 	"github.com/seamkv/seam/internal/storage/synccounter"
 )
 
-// A store that has failed never answers again. What comes next depends on why:
-//
-//   - If this disk is damaged, lastingly unreadable or out of date, the folder is set
-//     aside and the node joins as a new, empty store, which its peers fill. The old one
-//     first waits until its ranges can spare it (spare.go, remains.go). If what was unreadable
-//     can be read meanwhile, the store is opened again instead.
-//   - If one replica's data is to blame, the store is opened again with that replica halted or paused.
-//   - If anything else that it holds is intact but makes no sense, its peers may hold the
-//     same and be failing alike. It waits likewise, and goes only if they are well. If
-//     the next store fares no better, the node gives up, and touches nothing.
-//   - If the disk merely refused (it is full, or an fsync failed), the store is
-//     opened again from what is really on disk, as after a crash.
+// This runs one store after another. Package repair says what becomes of each.
+
 const (
 	firstReopenPause = 500 * time.Millisecond
 	maxReopenPause   = 5 * time.Second
@@ -74,13 +64,13 @@ func (n *Node) open() error {
 		}
 	}
 	verdict := n.condemn(err)
-	if verdict != nil && n.reprieve(verdict) {
+	if verdict != nil && n.attempts.Reprieve(verdict) {
 		in, err = n.startInstance()
 		verdict = n.condemn(err)
 	}
 	if verdict != nil {
 		// A store takes its lost sector for a bad page, so the error need not name that.
-		if err = n.setAside(verdict, cmp.Or(failedRead(err), n.lostSector)); err == nil {
+		if err = n.setAside(verdict, cmp.Or(failedRead(err), n.attempts.LostSector)); err == nil {
 			in, err = n.startInstance()
 		}
 	}
@@ -99,16 +89,6 @@ func failedRead(err error) *store.ReadError {
 	return read
 }
 
-// reprieve reports whether the store is to run once more, until its ranges can spare it (R21).
-// It is if all that it has lost is a sector of a table.
-func (n *Node) reprieve(verdict *quarantine.Verdict) bool {
-	read, ok := errors.AsType[*store.ReadError](verdict.Cause())
-	if ok = ok && read.InTable() && n.lostSector == nil; ok {
-		n.lostSector = read
-	}
-	return ok
-}
-
 // setAside moves the store out of the way. It deletes nothing, as a damaged copy
 // may yet be the last of some key. unread is the read that the verdict rests on, if any.
 func (n *Node) setAside(verdict *quarantine.Verdict, unread *store.ReadError) error {
@@ -120,7 +100,7 @@ func (n *Node) setAside(verdict *quarantine.Verdict, unread *store.ReadError) er
 	readable := func() bool { return unread != nil && n.folder().Readable(unread) }
 	if err := n.awaitSpared(saved, cause, readable); err != nil {
 		if errors.Is(err, errReadable) {
-			n.lostSector = nil
+			n.attempts.LostSector = nil
 		}
 		return err
 	}
@@ -133,16 +113,16 @@ func (n *Node) moveAside(saved *membership.Saved, verdict *quarantine.Verdict) e
 	if membership.Fences(cause) {
 		damaged = nil
 	} else if damaged != nil {
-		n.undeclared.add(damaged) // first, since the next store will overwrite what the folder knows of this one
+		n.undeclared.Add(damaged) // first, since the next store will overwrite what the folder knows of this one
 	}
 	aside, err := n.folder().SetAside(verdict)
-	n.halted, n.lostSector, n.badPage = nil, nil, nil
+	n.attempts.Forget()
 	if aside != "" {
 		n.cfg.Logger.Error("set the store aside, to join as a new one", "cause", cause, "kept", aside)
 		n.rebuilds.Add(1)
 	}
 	if aside != "" && damaged != nil && saved.Identity() != nil {
-		_ = n.folder().Label(aside, labelOf(damaged)) // if it fails, the folder is left to an operator
+		_ = n.folder().Label(aside, repair.LabelOf(damaged)) // if it fails, the folder is left to an operator
 	}
 	if err != nil {
 		return err
@@ -225,18 +205,7 @@ func (n *Node) replace(old *instance, cause error) error {
 	if err := old.stop(); err != nil {
 		n.cfg.Logger.Warn("the store did not close cleanly", "err", err)
 	}
-	if f, ok := errors.AsType[*store.ReplicaError](cause); ok {
-		n.halted, cause = append(n.halted, f), nil
-	}
-	// The first time it is opened again at once, since it cannot vote while the ranges are asked.
-	if store.StoppedEarly(cause) && (n.badPage == nil || old.needed(n.ctx, old.id, spans) != nil) {
-		n.badPage, cause = cause, nil
-	}
-	// So is the only node's, whose parity may have mended it. It is held for a salvage once the same damage outlasts that.
-	if errors.Is(cause, store.ErrCorrupt) && len(old.cluster().IDs()) == 1 && !slices.Contains(n.retried, cause.Error()) {
-		n.retried, cause = append(n.retried, cause.Error()), nil
-	}
-	n.takingOver = errors.Is(cause, errTakesOver)
+	cause = n.attempts.After(cause, len(old.cluster().IDs()) == 1, func() bool { return old.needed(n.ctx, old.id, spans) != nil })
 	if errors.Is(cause, store.ErrUndecodable) && !n.mayRebuildForNonsense() {
 		return fmt.Errorf("%w; %w", cause, errLeft)
 	}
@@ -249,7 +218,7 @@ func (n *Node) replace(old *instance, cause error) error {
 		// After a failed fsync Linux keeps the pages that it could not write, and calls them
 		// clean, so a reopened store would take them for durable.
 		pagecache.Forget(n.path(storeFolder))
-		if verdict := n.condemn(cause); verdict != nil && !n.reprieve(verdict) {
+		if verdict := n.condemn(cause); verdict != nil && !n.attempts.Reprieve(verdict) {
 			err = n.setAside(verdict, failedRead(cause))
 		}
 		if err == nil {

@@ -4,20 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"sync"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
-	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/membership"
-	"github.com/seamkv/seam/internal/membership/inquiry"
+	"github.com/seamkv/seam/internal/node/repair"
 )
 
 // A store that cannot open waits at the same gate as any other (spare.go). Its word on which keys it
@@ -25,20 +18,6 @@ import (
 
 // errHeld puts that wait off until the node has started.
 var errHeld = errors.New("it is kept until its ranges can do without it")
-
-// broken is a store that waits so.
-type broken struct {
-	n     *Node
-	saved *membership.Saved
-	cause error
-	boot  uint64
-
-	// mu is held shared while the remains are in use. They are opened when a salvage first asks.
-	mu       sync.RWMutex
-	released bool
-	opening  sync.Mutex
-	remains  *store.Remains
-}
 
 const aloneWarning = `the store serves nobody, and there are no other nodes to rebuild it from: put its files back and restart the node, restore a backup, or run "seam salvage"`
 
@@ -61,9 +40,10 @@ func (n *Node) awaitSpared(saved *membership.Saved, cause error, readable func()
 	if _, unbound := errors.AsType[*store.UnboundError](cause); membership.Fences(cause) && !unbound {
 		return irreplaceable // it was held while it ran, or has no part in this cluster's history
 	}
-	b, cluster := &broken{n: n, saved: saved, cause: cause, boot: rand.Uint64()}, saved.Identity().GetCluster()
+	b := repair.NewBroken(store.Config{FS: n.cfg.FS, Dir: n.path(storeFolder), Settings: n.cfg.Settings}, saved, cause, n.lastEvidence)
+	cluster := saved.Identity().GetCluster()
 	if cluster == "" {
-		cluster = b.ownCluster()
+		cluster = b.OwnCluster()
 	}
 	if cluster == "" && len(saved.Peers()) < 2 { // nothing shows that it ever joined one
 		return irreplaceable
@@ -78,12 +58,12 @@ func (n *Node) awaitSpared(saved *membership.Saved, cause error, readable func()
 		for sleep.For(n.ctx, spareEvery) && !readable() {
 		}
 	} else if err = n.askUntilSpared(saved, cluster, cause, readable); errors.Is(err, membership.ErrCopy) {
-		b.release(true)
+		b.Release(true)
 		return err
 	}
-	if !b.release(false) {
+	if !b.Release(false) {
 		<-n.ctx.Done()
-		b.release(true)
+		b.Release(true)
 	}
 	return cmp.Or(n.ctx.Err(), err)
 }
@@ -95,7 +75,9 @@ func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause err
 	pending := []keys.Span{{}}
 	for warned := map[string]bool{}; len(pending) > 0 && n.ctx.Err() == nil; {
 		var why error
-		if pending, why = n.unspared(peers, cluster, saved.Store(), pending); readable() {
+		ranges := n.operator(peers...).Within(cluster)
+		pending, why = repair.Unspared(n.ctx, ranges, &n.readings, saved.Store(), pending)
+		if ranges.Close(); readable() {
 			return errReadable
 		} else if why == nil || !sleep.For(n.ctx, spareEvery) {
 			break
@@ -115,96 +97,10 @@ func (n *Node) askUntilSpared(saved *membership.Saved, cluster string, cause err
 	return nil
 }
 
-// unspared returns the parts of some spans that may need a store. It takes no more writes, so a range that has once done without it always can.
-func (n *Node) unspared(peers []string, cluster string, store uint64, spans []keys.Span) (pending []keys.Span, why error) {
-	ranges := n.operator(peers...).Within(cluster)
-	defer ranges.Close()
-	tiling, err := ranges.Confirm(n.ctx, spans...)
-	if err != nil {
-		return spans, err
+// lastEvidence is that of the latest instance, which may have stopped.
+func (n *Node) lastEvidence() (none membership.Evidence) {
+	if in := n.instance.Load(); in != nil {
+		return in.members().Evidence()
 	}
-	var spared []keys.Span
-	for _, piece := range tiling.Pieces(spans...) {
-		if err := inquiry.MayGiveUp(store, []keys.Span{piece}, tiling, func(uint64) bool { return false }); err != nil {
-			pending, why = append(pending, piece), cmp.Or(why, err)
-		} else {
-			spared = append(spared, piece)
-		}
-	}
-	if err := ranges.Readable(n.ctx, store, spared, tiling, &n.readings); err != nil {
-		return spans, cmp.Or(why, err)
-	}
-	return pending, why
-}
-
-// release closes the remains. Those that a salvage has ended stay until the node closes.
-func (b *broken) release(closing bool) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.released = closing || !store.RemainsEnded(b.n.cfg.FS, b.n.path(storeFolder)); b.released && b.remains != nil {
-		_ = b.remains.Close() // they were only read
-	}
-	return b.released
-}
-
-func (b *broken) open() (*store.Remains, error) {
-	cfg := store.Config{FS: b.n.cfg.FS, Dir: b.n.path(storeFolder), Settings: b.n.cfg.Settings, Affiliation: b.saved.Affiliation()}
-	var founder uint64
-	if id := b.saved.Identity(); id.GetNeverLegacy() {
-		founder = id.Founder
-	}
-	return store.OpenRemains(cfg, b.saved.Store(), founder, b.cause)
-}
-
-// ownCluster returns the one that the store names, if that can be read.
-func (b *broken) ownCluster() string {
-	remains, err := b.open()
-	if err != nil {
-		return ""
-	}
-	defer remains.Close()
-	return remains.Cluster
-}
-
-// use calls fn with the remains.
-func (b *broken) use(fn func(*store.Remains) error) (err error) {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	if b.released {
-		return errNoStore
-	}
-	b.opening.Lock()
-	if b.remains == nil {
-		b.remains, err = b.open()
-	}
-	if b.opening.Unlock(); err != nil {
-		return fmt.Errorf("its store cannot open (%v), or be read: %w", b.cause, err)
-	}
-	return fn(b.remains)
-}
-
-func (b *broken) describe() (d *salvage.Description, _ error) {
-	err := b.use(func(r *store.Remains) error {
-		d = &salvage.Description{Cluster: r.Cluster, Boot: b.boot, Survivor: r.Survivor(), Members: b.saved.Addresses(), Barred: true}
-		if d.Cluster == "" || d.Survivor.Store == 0 {
-			return status.Errorf(codes.FailedPrecondition, "its store cannot open, and nothing shows whose it is: %v", b.cause)
-		}
-		b.testify(d.Survivor)
-		return nil
-	})
-	return d, err
-}
-
-// testify adds what the node knows of old copies, without which a history that has a hole would pass for one that is merely behind.
-func (b *broken) testify(v *salvage.Survivor) {
-	evidence, kept := b.saved.Evidence()
-	if !kept { // its ranges may have taken the disk for sound after any reboot
-		for _, left := range v.Past {
-			evidence.Alone = append(evidence.Alone, &wire.Reach{Store: v.Store, Incarnation: left.Incarnation, Syncs: left.Syncs})
-		}
-	}
-	addEvidence(v, evidence)
-	if stopped := b.n.instance.Load(); stopped != nil { // it may have heard more than it saved
-		addEvidence(v, stopped.members().Evidence())
-	}
+	return none
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
-	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/node/repair"
 	"github.com/seamkv/seam/internal/serve/server"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/place"
@@ -29,12 +29,10 @@ type salvageService struct {
 	n *Node
 }
 
-var errNoStore = status.Error(codes.Aborted, "the node's store is not running")
-
 func (s salvageService) instance() (*instance, error) {
 	switch in := s.n.instance.Load(); {
 	case in == nil:
-		return nil, errNoStore
+		return nil, repair.ErrNoStore
 	case in.members().ClusterID() == "":
 		if aside, _ := s.n.folder().Aside(); len(aside) > 0 {
 			return nil, status.Errorf(codes.FailedPrecondition, "the node is in no cluster, and has set aside %s", strings.Join(aside, ", "))
@@ -48,7 +46,7 @@ func (s salvageService) instance() (*instance, error) {
 func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*salvage.Description, error) {
 	describe := s.describeRunning
 	if b := s.n.broken.Load(); b != nil {
-		describe = b.describe
+		describe = b.Describe
 	}
 	d, err := describe()
 	if err != nil {
@@ -70,7 +68,7 @@ func (s salvageService) describeRunning() (*salvage.Description, error) {
 	if d.Survivor, err = in.store.Ending().Survivor(); err != nil {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
-	addEvidence(d.Survivor, in.members().Evidence())
+	repair.AddEvidence(d.Survivor, in.members().Evidence())
 	view := in.members().View()
 	for _, m := range view.Members {
 		if addr := m.Facts.GetAddr(); addr != "" && m.Status != placement.Gone {
@@ -84,10 +82,6 @@ func (s salvageService) describeRunning() (*salvage.Description, error) {
 	}
 	d.Survivor.Outdated = view.Outdated != nil
 	return d, nil
-}
-
-func addEvidence(v *salvage.Survivor, e membership.Evidence) {
-	v.Trusted, v.TrustedAlone, v.Heard = append(v.Trusted, e.Trusted...), append(v.TrustedAlone, e.Alone...), append(v.Heard, e.Heard...)
 }
 
 func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*salvage.ProbeResponse, error) {
@@ -139,7 +133,7 @@ func (s salvageService) End(ctx context.Context, req *salvage.EndRequest) (*salv
 		return end()
 	}
 	if b := s.n.broken.Load(); b != nil {
-		return &salvage.EndResponse{}, b.use(func(r *store.Remains) error { return end(r.Survivor().Store, r.End) })
+		return &salvage.EndResponse{}, b.Use(func(r *store.Remains) error { return end(r.Survivor().Store, r.End) })
 	}
 	in, err := s.instance()
 	if err != nil {
@@ -194,7 +188,7 @@ func (s salvageService) read(stream salvageStream, read func(salvage.Disk, conte
 	return answer(stream, req, func(ctx context.Context) (resp *salvage.Response, err error) {
 		readDisk := func(d salvage.Disk) (*salvage.Response, error) { return read(d, ctx, req) }
 		if b := s.n.broken.Load(); b != nil {
-			err = b.use(func(r *store.Remains) (err error) {
+			err = b.Use(func(r *store.Remains) (err error) {
 				resp, err = r.Salvage(req, readDisk)
 				return err
 			})

@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/membership"
 	"github.com/seamkv/seam/internal/membership/inquiry"
+	"github.com/seamkv/seam/internal/node/repair"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
@@ -29,8 +30,6 @@ const (
 )
 
 const heldWarning = `the store serves nobody, and stays as it is while its ranges may need it: keep this folder, and name this node in the --endpoints of any "seam salvage"`
-
-var errTakesOver = errors.New("the copy that took this store's place has stopped, so this folder takes over again")
 
 // needed says why the ranges that hold some spans may be unable to do without a store, or returns nil.
 func (in *instance) needed(ctx context.Context, store uint64, spans []keys.Span) error {
@@ -145,7 +144,7 @@ func (in *instance) awaitRelease(cause error) error {
 	spans := in.spansOf(func(*seampb.ReplicaInfo) bool { return true })
 	for warned := false; in.ctx.Err() == nil; sleep.For(in.ctx, spareEvery) {
 		if ousted && in.successorStopped() {
-			return errTakesOver
+			return repair.ErrTakesOver
 		}
 		why := in.needed(in.ctx, store, spans)
 		if why == nil && (!ousted || !in.successorStopped()) {
