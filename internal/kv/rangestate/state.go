@@ -9,6 +9,7 @@ package rangestate
 
 import (
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -61,6 +62,14 @@ func (s State) Steady() bool { return s.Checkable() && !s.Disputed && len(s.Diff
 
 // Apply returns the state after the change in the entry at a position.
 func (s State) Apply(c *wire.Change, at Position) State {
+	next := s.apply(c, at)
+	if invariant.Thorough && next != s {
+		s.assertMayBecome(next)
+	}
+	return next
+}
+
+func (s State) apply(c *wire.Change, at Position) State {
 	switch {
 	case c.Record != nil:
 		return s.record(c.Record)
