@@ -32,7 +32,7 @@ func try(t *testing.T, limit time.Duration, files map[string]string, suites ...s
 	cores, err := usableCores()
 	must(t, err)
 	var printed strings.Builder
-	r := runner{suites: suites, rules: rules, in: re(""), run: re(""), cores: cores[:min(len(cores), 8)], limit: limit, out: &printed}
+	r := runner{suites: suites, rules: rules, in: re(""), run: re(""), cores: slices.Repeat(cores, coresOfAFiller)[:coresOfAFiller], limit: limit, out: &printed}
 	passed, ran = r.test(t.Context()), map[string]int{}
 	logs, _ := filepath.Glob(results + "/*.log")
 	for _, log := range logs {
@@ -60,17 +60,21 @@ func TestEachTestRunsOnceWhateverIsRecorded(t *testing.T) {
 		"a/p/system_test.go": "//go:build system\n\n" + testFile(map[string]string{"TestTagged": ""}),
 		"b/p/p_test.go": testFile(map[string]string{"TestInANamesake": ""}) +
 			"func FuzzIt(f *testing.F) { f.Log(\"ran FuzzIt\"); f.Fuzz(func(*testing.T, int) {}) }\nfunc Example() {\nprintln(\"ran Example\")\n// Output:\n}\n",
-		"c/chaos/p_test.go": testFile(map[string]string{"TestScenarios": `for _, name := range []string{"old", "old+new", "new"} { t.Run(name, ran) }`}),
+		"d/testing/sim/p_test.go": testFile(map[string]string{"TestPatient": ""}),
+		"c/chaos/p_test.go":       testFile(map[string]string{"TestScenarios": `for _, name := range []string{"old", "old+new", "new"} { t.Run(name, ran) }`}),
 		recordedTimes: "plain a/p TestLong\t80\nplain a/p TestLonger\t200\nplain a/p TestGone\t9\nplain gone TestLong\t9\n" +
 			"plain c/chaos TestScenarios/old\t9\nplain c/chaos TestScenarios/old+new\t9\nplain c/chaos TestScenarios/gone\t9\n",
 	}, plain, suite{name: "system", module: ".", tag: "system"}, suite{name: "command", command: "echo ran command"})
-	if !passed || !strings.HasSuffix(out, "\n11 passed, 0 failed\n") {
+	if !passed || !strings.HasSuffix(out, "\n12 passed, 0 failed\n") {
 		t.Errorf("passed: %v\n%s", passed, out)
 	}
-	for _, name := range strings.Fields("TestLong TestLonger TestNew TestSkips TestTagged TestInANamesake FuzzIt Example TestScenarios/old TestScenarios/old+new TestScenarios/new command") {
+	for _, name := range strings.Fields("TestLong TestLonger TestNew TestSkips TestTagged TestInANamesake TestPatient FuzzIt Example TestScenarios/old TestScenarios/old+new TestScenarios/new command") {
 		if ran[name] != 1 {
 			t.Errorf("%s ran %d times", name, ran[name])
 		}
+	}
+	if canFill && !strings.Contains(out, "on 0.0 slots  plain d/testing/sim") {
+		t.Errorf("the patient test held a slot:\n%s", out)
 	}
 	learned, err := readTimes(results + "/times.txt")
 	must(t, err)

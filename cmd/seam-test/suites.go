@@ -56,8 +56,10 @@ type rule struct {
 
 // The first rule that matches a test holds. journal/decisions/length-of-ci.md has the measurements.
 var rules = []rule{
-	// A storm must serve enough to be judged, so it shares its cores with nothing. These are the ones that need
-	// the most, and those whose overload is at its largest only from eight cores on.
+	// A storm must serve enough to be judged, so it shares its cores only with fillers. Even under the race detector,
+	// these leave half of a slot unused, but for the two of backups, which need not serve any amount.
+	{match: re(`^race \S+/chaos TestScenarios/(backup|backup-places|dated-ids|dead-coordinators|deposed|failover|fold|fold-one-down|forgetful\S*|large-values|reboot-in-turn|restart|salvage-reboot|snapshot|span-queues|spilled-ids|wide)$`), size: slot, atOnce: 1},
+	// These are the ones that need the most, and those whose overload is at its largest only from eight cores on.
 	{match: re(`^race \S+/chaos Test(Storm|Progress|Scenarios|Watching)`), size: twoSlots, atOnce: 1},
 	{match: re(`/chaos Test(StormOfThreeNodes|LongStorms|LongScenarios/bank|StatusTellsOfLinks)`), size: twoSlots, atOnce: 1},
 	{match: re(`/chaos `), size: slot, atOnce: 1},
@@ -67,6 +69,7 @@ var rules = []rule{
 	{match: re(`^system \S+ Test(Limited|Reader|Silent|Stranger|\w+CannotFill|YCSB)|^system \S+/baselines `), size: slot, atOnce: 1},
 	// These keep their cores busy, and would starve a neighbor that had no priority.
 	{match: re(`^\S+ \S+/(testing/(sim|model)\S*|placement|eval|raftgroup|kv/salvage) `), size: slot, atOnce: 4, patient: true},
+	{match: re(`/mvcc Test(RefusalIsNever|DiskMayFill|InstallIsAtomic|KeyAndMarkers|RemainsHave|BadPageFailsARead|DirectScanAgrees|ScansThatSkip)`), size: slot, atOnce: 4, patient: true},
 	{match: re(`^\S+ \S+/(baselines|mvcc|store) `), size: slot, atOnce: 4},
 	// The rest mostly wait.
 	{match: re(`^(plain|race|system) `), size: halfSlot, atOnce: 4},
