@@ -315,7 +315,7 @@ func (b *Batch) Clear(span keys.Span) error {
 		return err
 	}
 	inPart := found.inPart || unread
-	if b.e.noteCleared(found.values, inPart); inPart {
+	if b.e.gathering.noteCleared(found.values, inPart); inPart {
 		b.changes.Add(buffer.DeleteRange, 0, lower, upper)
 	} else {
 		b.changes.Add(buffer.Cleared, 0, lower, upper) // even if there is nothing, as lookups may still find what was discarded

@@ -114,7 +114,7 @@ func (e *Engine) flushBuffer(b *buffer.Buffer, enclosing bool) (err error) {
 	f.apart = nil
 	e.values.Add(f.values)
 	if err := e.ingest(f.paths, keys.Span{}, b.Number+1); err != nil {
-		return e.noteUnused(f.values, err)
+		return e.gathering.noteUnused(f.values, err)
 	}
 	for key, set := range f.fleeting {
 		e.flusher.noteFleeting(key, set)
@@ -178,7 +178,7 @@ func (f *flushJob) write() error {
 			c.Step()
 		} else if receipted, err = true, f.cutBefore([]byte{valuesPrefix}); err == nil {
 			f.values, err = f.apart.finish()
-			err = errors.Join(err, listValueFiles(f.table, f.values, nil), f.e.writeIngestReceipt(f.table, c.Number+1))
+			err = errors.Join(err, listValueFiles(f.table, f.values, nil), f.e.receipts.writeForIngest(f.table, c.Number+1))
 		}
 	}
 	if err != nil {

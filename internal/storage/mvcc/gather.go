@@ -64,6 +64,7 @@ const (
 
 // gathering is what the engine knows of its dead values.
 type gathering struct {
+	e *Engine
 	// dead is about how many bytes are. It is seldom too low.
 	dead atomic.Int64
 	// spared is how many of those the last tally left, which had the urge tallied.
@@ -88,23 +89,23 @@ type gathering struct {
 }
 
 // noteDeleted comes before the deletion is committed, so that a step which has that has this too.
-func (e *Engine) noteDeleted(versionBytes int64, removed bool) {
-	if e.gathering.dead.Add(versionBytes); removed {
-		e.gathering.removed.Add(versionBytes)
+func (g *gathering) noteDeleted(versionBytes int64, removed bool) {
+	if g.dead.Add(versionBytes); removed {
+		g.removed.Add(versionBytes)
 	}
 }
 
 // noteCleared takes what survey found. If that read only a part, the rest may have any amount of values.
-func (e *Engine) noteCleared(versionBytes int64, inPart bool) {
-	if e.noteDeleted(versionBytes, true); inPart {
-		e.gathering.unsure.Add(1)
+func (g *gathering) noteCleared(versionBytes int64, inPart bool) {
+	if g.noteDeleted(versionBytes, true); inPart {
+		g.unsure.Add(1)
 	}
 }
 
 // noteUnused is for the files of an ingest that has failed, with that error. It may yet have listed them, so a tally must judge.
-func (e *Engine) noteUnused(files []valuefile.Info, err error) error {
+func (g *gathering) noteUnused(files []valuefile.Info, err error) error {
 	for i := 0; i < len(files) && err != nil; i++ {
-		e.noteDeleted(files[i].Size, false)
+		g.noteDeleted(files[i].Size, false)
 	}
 	return err
 }
@@ -136,25 +137,24 @@ func (g *gathering) recall(note []byte) {
 	g.stored = bytes.Clone(note)
 }
 
-// gatherIfDue is told how much the engine has been given in this run.
-func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
-	g := &e.gathering
-	if e.values.Count() == 0 {
+// runIfDue is told how much the engine has been given in this run.
+func (g *gathering) runIfDue(ctx context.Context, written int64) error {
+	if g.e.values.Count() == 0 {
 		return nil
 	}
-	all, _ := e.space.weighTables()
-	tables := all - e.values.Bytes()
+	all, _ := g.e.space.weighTables()
+	tables := all - g.e.values.Bytes()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	u, quiet := usualUrge, written-g.written <= e.opts.MemTableBytes/8
-	pressed := e.space.lacks(pressedBelow)
-	if guess := e.opts.MemTableBytes / 8; g.unsure.Load() > 0 { // so a tally comes in the end, and the later the more it costs
+	u, quiet := usualUrge, written-g.written <= g.e.opts.MemTableBytes/8
+	pressed := g.e.space.lacks(pressedBelow)
+	if guess := g.e.opts.MemTableBytes / 8; g.unsure.Load() > 0 { // so a tally comes in the end, and the later the more it costs
 		if !quiet && !pressed {
 			guess /= 16
 		}
-		e.noteDeleted(guess, true)
+		g.noteDeleted(guess, true)
 	}
-	room := e.space.room()
+	room := g.e.space.room()
 	switch removed := g.removed.Load(); {
 	case pressed:
 		u = pressedUrge
@@ -164,35 +164,35 @@ func (e *Engine) gatherIfDue(ctx context.Context, written int64) error {
 		u = leastUrge
 	}
 	g.written = written
-	dead, files := g.dead.Load()-g.chosenDead(), int64(e.values.Count())
+	dead, files := g.dead.Load()-g.chosenDead(), int64(g.e.values.Count())
 	if uint32(u) <= g.tallied.Load() {
 		dead -= g.spared.Load()
 	}
-	enough := max(min(all/urges[u].tallyAt, max(room/tallyInRoom, all/urges[deletedUrge].tallyAt)), e.opts.MemTableBytes/256)
-	cluttered := len(g.chosen) == 0 && files >= g.files.Load()+max(manyFiles, files/8, tables/e.opts.valueFileBytes())
-	if min(dead, e.values.Bytes()) >= enough || cluttered {
-		if err := e.choose(ctx, u); err != nil {
+	enough := max(min(all/urges[u].tallyAt, max(room/tallyInRoom, all/urges[deletedUrge].tallyAt)), g.e.opts.MemTableBytes/256)
+	cluttered := len(g.chosen) == 0 && files >= g.files.Load()+max(manyFiles, files/8, tables/g.e.opts.valueFileBytes())
+	if min(dead, g.e.values.Bytes()) >= enough || cluttered {
+		if err := g.choose(ctx, u); err != nil {
 			return err
 		}
 	}
-	return e.emptyChosen(ctx)
+	return g.emptyChosen(ctx)
 }
 
 // Gather frees the room of dead values now, as Reclaim does on a disk that is nearly full.
 func (e *Engine) Gather(ctx context.Context) error {
 	e.gathering.mu.Lock()
 	defer e.gathering.mu.Unlock()
-	if err := e.choose(ctx, pressedUrge); err != nil {
+	if err := e.gathering.choose(ctx, pressedUrge); err != nil {
 		return err
 	}
-	return e.emptyChosen(ctx)
+	return e.gathering.emptyChosen(ctx)
 }
 
-func (e *Engine) stretchBytes() int64 { return e.opts.valueFileBytes() / stretchesPerFile }
+func (g *gathering) stretchBytes() int64 { return g.e.opts.valueFileBytes() / stretchesPerFile }
 
 // standsAlone is false for a file that is small or thin.
-func (e *Engine) standsAlone(f *usage) bool {
-	return f.Size >= e.opts.valueFileBytes()/smallShare && f.live*thinShare >= f.stretches*e.stretchBytes()
+func (g *gathering) standsAlone(f *usage) bool {
+	return f.Size >= g.e.opts.valueFileBytes()/smallShare && f.live*thinShare >= f.stretches*g.stretchBytes()
 }
 
 // A usage is what a tally found of a file. Its pointers are from first through last, which are stored keys.
@@ -207,28 +207,27 @@ type usage struct {
 func (u *usage) dead() int64 { return u.Size - u.live }
 
 // choose takes a tally, and lists the files to empty. Damage would only be met again, so that counts as a tally too.
-func (e *Engine) choose(ctx context.Context, u urge) error {
-	g := &e.gathering
+func (g *gathering) choose(ctx context.Context, u urge) error {
 	counted, removed := g.dead.Load(), g.removed.Swap(0)
 	g.unsure.Store(0)
-	if err := e.flush(); err != nil { // for the deletions
+	if err := g.e.flush(); err != nil { // for the deletions
 		return err
 	}
-	files, err := e.tally(ctx)
+	files, err := g.tally(ctx)
 	if err != nil && !pebble.IsCorruptionError(err) {
 		return err
 	}
 	var spared, copied int64
 	g.chosen, g.round = nil, 0
-	joined := len(slices.DeleteFunc(slices.Clone(files), e.standsAlone)) >= fewSmall
+	joined := len(slices.DeleteFunc(slices.Clone(files), g.standsAlone)) >= fewSmall
 	for _, f := range files {
-		if f.dead()*urges[u].emptiedAt < f.Size && (!joined || e.standsAlone(f)) {
+		if f.dead()*urges[u].emptiedAt < f.Size && (!joined || g.standsAlone(f)) {
 			spared += f.dead()
 		} else {
 			g.chosen, copied = append(g.chosen, f), copied+f.live
 		}
 	}
-	g.files.Store(int64(e.values.Count()-len(g.chosen)) + copied/e.opts.valueFileBytes())
+	g.files.Store(int64(g.e.values.Count()-len(g.chosen)) + copied/g.e.opts.valueFileBytes())
 	// The emptiest come first, as they make room for the rest.
 	slices.SortStableFunc(g.chosen, func(a, b *usage) int {
 		return cmp.Compare(float64(a.live)/float64(a.Size), float64(b.live)/float64(b.Size))
@@ -249,14 +248,13 @@ func (g *gathering) chosenDead() (dead int64) {
 }
 
 // emptyChosen goes on for as long as it takes nothing that compactions need. The next Reclaim does the rest.
-func (e *Engine) emptyChosen(ctx context.Context) error {
-	g := &e.gathering
-	for len(g.chosen) > 0 && (g.chosen[0].live == 0 || e.mayCopy()) {
-		if g.round = e.roomFor(g.chosen, g.round); g.round == 0 {
-			e.space.ballast.needed.Store(true)
+func (g *gathering) emptyChosen(ctx context.Context) error {
+	for len(g.chosen) > 0 && (g.chosen[0].live == 0 || g.mayCopy()) {
+		if g.round = g.roomFor(g.chosen, g.round); g.round == 0 {
+			g.e.space.ballast.needed.Store(true)
 			return nil
 		}
-		if err := e.emptyPiece(ctx); err != nil {
+		if err := g.emptyPiece(ctx); err != nil {
 			if g.round = 0; pebble.IsCorruptionError(err) {
 				g.spared.Add(g.chosenDead())
 				g.chosen = nil
@@ -268,18 +266,18 @@ func (e *Engine) emptyChosen(ctx context.Context) error {
 }
 
 // mayCopy is false while level 0 is deep, or the disk would fill with files that only wait for their readers.
-func (e *Engine) mayCopy() bool {
-	e.values.Tidy()
-	return e.sublevels() < behindSublevels && !(e.values.RetiredBytes() > e.opts.valueFileBytes() && e.space.lacks(pressedBelow+1))
+func (g *gathering) mayCopy() bool {
+	g.e.values.Tidy()
+	return g.e.sublevels() < behindSublevels && !(g.e.values.RetiredBytes() > g.e.opts.valueFileBytes() && g.e.space.lacks(pressedBelow+1))
 }
 
 // roomFor returns how many of some files to empty together. All their copies may be made before any of them is removed.
 // Others take room too, so a round that has begun goes on only while there is enough for its next piece and as much again.
-func (e *Engine) roomFor(files []*usage, begun int) (n int) {
-	e.space.reclaiming.Add(1)
-	defer e.space.reclaiming.Add(-1)
-	room := e.space.room()
-	if begun > 0 && room >= 2*e.opts.valueFileBytes() {
+func (g *gathering) roomFor(files []*usage, begun int) (n int) {
+	g.e.space.reclaiming.Add(1)
+	defer g.e.space.reclaiming.Add(-1)
+	room := g.e.space.room()
+	if begun > 0 && room >= 2*g.e.opts.valueFileBytes() {
 		return begun
 	} else if files[0].live > max(room, 0) {
 		return 0
@@ -311,11 +309,11 @@ func readTables(e *Engine, from, end []byte, fn func(entries)) error {
 
 // eachPointer calls fn for those in the tables from a stored key on, until that returns false or it has passed
 // a piece's worth of entries. It returns the key to go on from, or nil at the end.
-func (e *Engine) eachPointer(from, end []byte, fn func(stored []byte, p valuefile.Pointer) (more bool)) (next []byte, err error) {
+func (g *gathering) eachPointer(from, end []byte, fn func(stored []byte, p valuefile.Pointer) (more bool)) (next []byte, err error) {
 	next = from
-	for steps, more := e.opts.MemTableBytes/16, true; next != nil && more && steps > 0 && err == nil; {
+	for steps, more := g.e.opts.MemTableBytes/16, true; next != nil && more && steps > 0 && err == nil; {
 		var unread error
-		err = readTables(e, next, end, func(it entries) {
+		err = readTables(g.e, next, end, func(it entries) {
 			ok := it.SeekGE(next)
 			for until := max(steps-stepsPerReader, 0); ok && more && steps > until && unread == nil; ok, steps = it.Next(), steps-1 {
 				var value []byte
@@ -334,17 +332,17 @@ func (e *Engine) eachPointer(from, end []byte, fn func(stored []byte, p valuefil
 }
 
 // tally may count pointers that are deleted while it runs, but misses none.
-func (e *Engine) tally(ctx context.Context) (files []*usage, err error) {
+func (g *gathering) tally(ctx context.Context) (files []*usage, err error) {
 	byNumber := map[uint32]*usage{}
-	e.flusher.mu.Lock() // or a file might be in use ahead of its pointers
-	for _, info := range e.values.InUse() {
+	g.e.flusher.mu.Lock() // or a file might be in use ahead of its pointers
+	for _, info := range g.e.values.InUse() {
 		files = append(files, &usage{Info: info})
 		byNumber[info.Number] = files[len(files)-1]
 	}
-	e.flusher.mu.Unlock()
+	g.e.flusher.mu.Unlock()
 	var passed int64
-	for from, stretchBytes := []byte{dataPrefix}, e.stretchBytes(); from != nil; {
-		from, err = e.eachPointer(from, []byte{dataPrefix + 1}, func(stored []byte, p valuefile.Pointer) bool {
+	for from, stretchBytes := []byte{dataPrefix}, g.stretchBytes(); from != nil; {
+		from, err = g.eachPointer(from, []byte{dataPrefix + 1}, func(stored []byte, p valuefile.Pointer) bool {
 			if f := byNumber[p.File]; f != nil {
 				if f.live == 0 {
 					f.first = bytes.Clone(stored)
@@ -364,8 +362,8 @@ func (e *Engine) tally(ctx context.Context) (files []*usage, err error) {
 }
 
 // emptyPiece moves the next live values of the round's files, and retires those that it has passed the last of.
-func (e *Engine) emptyPiece(ctx context.Context) (err error) {
-	g, p := &e.gathering, &piece{e: e, copies: e.values.NewWriter()}
+func (g *gathering) emptyPiece(ctx context.Context) (err error) {
+	p := &piece{e: g.e, copies: g.e.values.NewWriter()}
 	defer p.discard()
 	byNumber, first, last := map[uint32]*usage{}, g.chosen[0].first, g.chosen[0].last
 	for _, f := range g.chosen[:g.round] {
@@ -421,7 +419,7 @@ func (p *piece) copyFrom(from, end []byte, files map[uint32]*usage) (next []byte
 	defer r.Close()
 	var pointers []byte
 	left := p.e.opts.valueFileBytes()
-	next, failure := p.e.eachPointer(from, end, func(stored []byte, old valuefile.Pointer) bool {
+	next, failure := p.e.gathering.eachPointer(from, end, func(stored []byte, old valuefile.Pointer) bool {
 		if files[old.File] == nil {
 			return true
 		}
@@ -463,7 +461,7 @@ func (p *piece) commit() error {
 	p.copies = nil
 	e.values.Add(added)
 	if err := e.ingest(p.paths, keys.Span{}, e.receipts.unflushed); err != nil {
-		return e.noteUnused(added, err)
+		return e.gathering.noteUnused(added, err)
 	}
 	e.values.Retire(p.emptied)
 	e.values.Tidy()
@@ -520,7 +518,7 @@ func (p *piece) writeList(added []valuefile.Info) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(listValueFiles(table, added, p.emptied), p.e.writeIngestReceipt(table, p.e.receipts.unflushed), table.Close())
+	return errors.Join(listValueFiles(table, added, p.emptied), p.e.receipts.writeForIngest(table, p.e.receipts.unflushed), table.Close())
 }
 
 func (p *piece) createTable() (*sstable.Writer, error) {

@@ -247,7 +247,7 @@ func (e *Engine) Collect(g *Garbage, t *Track) error {
 	if t != nil {
 		sections = []section{{track: t, end: g.Len()}}
 	}
-	e.noteDeleted(g.values, g.deleted)
+	e.gathering.noteDeleted(g.values, g.deleted)
 	err := e.addToBuffer(&g.changes, sections)
 	var key []byte
 	for i := range g.changes.List {

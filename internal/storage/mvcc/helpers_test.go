@@ -67,8 +67,8 @@ func flush(e *Engine) error { return errors.Join(e.flush(), e.db.Flush()) }
 
 // drain gives Pebble all that is committed, and does not sync it.
 func (e *Engine) drain() error {
-	e.hasten()
-	_, err := e.packDue()
+	e.packs.hasten()
+	_, err := e.packs.packDue()
 	return errors.Join(err, e.flushSealed())
 }
 

@@ -64,7 +64,7 @@ func (e *Engine) installBatch(i *Import, clear keys.Span, meta []MetaWrite) erro
 		return err
 	}
 	b.noteRemovals()
-	return e.syncPacks()
+	return e.packs.sync()
 }
 
 func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) error {
@@ -77,11 +77,11 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		}
 	}
 	// An ingest would outlive earlier commits.
-	if err := e.syncPacks(); err != nil {
+	if err := e.packs.sync(); err != nil {
 		return err
 	}
 	found, unread := e.NewBatch().survey(lower, upper) // what cannot be read is cleared all the same
-	e.noteCleared(found.values, found.inPart || unread != nil)
+	e.gathering.noteCleared(found.values, found.inPart || unread != nil)
 	metaPath := e.newTablePath(0) // not beside the import, whose budget cannot know its size (R13)
 	defer e.remove(metaPath)
 	moved, err := i.values.MoveIn()
@@ -89,7 +89,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		err = e.writeMetaTable(metaPath, moved, meta)
 	}
 	if err != nil {
-		return e.noteUnused(moved, err)
+		return e.gathering.noteUnused(moved, err)
 	}
 	for _, m := range meta {
 		if key := appendMetaKey(nil, m.Key); isMeta(key, Fleeting) && m.Value != nil {
@@ -97,7 +97,7 @@ func (e *Engine) installTable(i *Import, clear keys.Span, meta []MetaWrite) erro
 		}
 	}
 	defer e.tables.Deleting()()
-	return e.noteUnused(moved, e.ingest(append(slices.Clone(i.tables), metaPath), keys.Span{Start: lower, End: upper}, e.receipts.unflushed))
+	return e.gathering.noteUnused(moved, e.ingest(append(slices.Clone(i.tables), metaPath), keys.Span{Start: lower, End: upper}, e.receipts.unflushed))
 }
 
 // buffersTouch reports whether they change anything between two stored keys, or any of some metadata. It ends those tracks.
@@ -132,7 +132,7 @@ func (e *Engine) writeMetaTable(path string, values []valuefile.Info, meta []Met
 	if err != nil {
 		return err
 	}
-	err = errors.Join(listValueFiles(table, values, nil), e.writeIngestReceipt(table, e.receipts.unflushed))
+	err = errors.Join(listValueFiles(table, values, nil), e.receipts.writeForIngest(table, e.receipts.unflushed))
 	for _, m := range meta {
 		if key := appendMetaKey(nil, m.Key); m.Value == nil && err == nil {
 			err = table.Delete(key)

@@ -22,6 +22,7 @@ func newEngine(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) *En
 	salted := &enginefs.Salted{FS: disk, EngineID: key}
 	disk = salted
 	e := &Engine{disk: salted, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
+	e.gathering.e, e.packs.e, e.receipts.e = e, e, e
 	e.space = space{e: e, opts: &e.opts, disk: disk, dir: dir}
 	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Space{KeepFree: e.space.keepFree, Admit: e.space.admitCompaction}, e.failure), make(chan struct{})
 	e.tuning, e.behind.opts = e.pebbleOptions(), &e.opts
@@ -133,7 +134,7 @@ func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *
 	}
 	var slips []uint64
 	if err == nil {
-		slips, err = e.checkReceipts()
+		slips, err = e.receipts.check()
 	}
 	if err == nil {
 		err = e.openValueFiles()
@@ -142,7 +143,7 @@ func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *
 		err = opts.CheckStamp(e.RecoveredStamp())
 	}
 	if err == nil {
-		err = e.withdrawSlips(slips)
+		err = e.receipts.withdrawSlips(slips)
 	}
 	if err == nil {
 		err = e.noteSalts()
@@ -155,7 +156,7 @@ func openOnce(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (_ *
 	}
 	var first *buffer.Buffer
 	if err == nil {
-		first, err = e.replayPacks(e.receipts.unflushed)
+		first, err = e.packs.replay(e.receipts.unflushed)
 	}
 	if err == nil {
 		e.fs.AllowDeleting()
@@ -207,7 +208,7 @@ func prove(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) (stamp 
 	defer e.tuning.Cache.Unref()
 	e.tuning.ReadOnly = true
 	if e.db, err = e.openPebble(); err == nil {
-		if _, err = e.checkReceipts(); err == nil {
+		if _, err = e.receipts.check(); err == nil {
 			err = e.checkSalts()
 		}
 		if err == nil {

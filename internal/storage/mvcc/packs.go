@@ -20,6 +20,7 @@ const packBytes = 64 << 10
 // entries, and holds some of one buffer's items. Only packs and receipts pass through Pebble's
 // log and memtable. Open replays the packs, but for those of buffers that the tables have.
 type packs struct {
+	e *Engine
 	// mu is held from taking what is due until Pebble has it.
 	mu    sync.Mutex
 	count uint64
@@ -41,7 +42,7 @@ func packKey(number, count uint64) []byte {
 
 // Sync makes durable everything that was committed before the call.
 func (e *Engine) Sync() error {
-	e.hasten()
+	e.packs.hasten()
 	if err := e.flushSealed(); err != nil {
 		return err
 	}
@@ -49,23 +50,23 @@ func (e *Engine) Sync() error {
 }
 
 // hasten leaves nothing deferred in the filling buffer. If there is much, a flush costs less than packs.
-func (e *Engine) hasten() (sealed bool) {
-	w := &e.behind
+func (p *packs) hasten() (sealed bool) {
+	w := &p.e.behind
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if sealed = e.unhastened() > e.opts.MemTableBytes/2; sealed {
+	if sealed = p.unhastened() > p.e.opts.MemTableBytes/2; sealed {
 		w.seal(0, 0)
 	} else {
 		w.undeferAll(w.filling())
 		w.publish(w.filling())
 	}
-	e.packs.undeferredAt = int64(w.written)
+	p.undeferredAt = int64(w.written)
 	return sealed
 }
 
 // unhastened is how much the filling buffer has taken since hasten. The caller holds its lock.
-func (e *Engine) unhastened() int64 {
-	return min(int64(e.behind.written)-e.packs.undeferredAt, int64(e.behind.filling().Size()))
+func (p *packs) unhastened() int64 {
+	return min(int64(p.e.behind.written)-p.undeferredAt, int64(p.e.behind.filling().Size()))
 }
 
 // quietCheckpoints is how many it would take to fill a buffer, at a rate of writes that counts as quiet.
@@ -76,11 +77,11 @@ const quietCheckpoints = 64
 func (e *Engine) Checkpoint(maxDeferred int64) (kept bool, err error) {
 	w, p := &e.behind, &e.packs
 	w.mu.Lock()
-	due := int64(w.written)-p.written <= max(int64(e.opts.bufferBytes()/quietCheckpoints), 4<<10) || e.unhastened() > maxDeferred
+	due := int64(w.written)-p.written <= max(int64(e.opts.bufferBytes()/quietCheckpoints), 4<<10) || e.packs.unhastened() > maxDeferred
 	kept = due || p.flushes != int64(w.flushes)
 	p.written, p.flushes = int64(w.written), int64(w.flushes)
 	w.mu.Unlock()
-	if due && e.hasten() {
+	if due && e.packs.hasten() {
 		e.flushSoon()
 	} else if !due { // a step with no pack still vouches for the caller's log
 		b := e.db.NewBatch()
@@ -100,30 +101,30 @@ func (e *Engine) SyncUndeferred() error {
 			return err
 		}
 	}
-	return e.syncPacks()
+	return e.packs.sync()
 }
 
 // maxPacked is the most that is packed in one step, where a flush may take its place. Pebble keeps
 // such a step on the heap, for as long as any scan that began before its own flush.
 func (o Options) maxPacked() int { return int(max(o.MemTableBytes/2, 1<<20)) }
 
-// syncPacks is SyncUndeferred with no flush.
-func (e *Engine) syncPacks() error {
-	marks, err := e.packDue()
+// sync is SyncUndeferred with no flush.
+func (p *packs) sync() error {
+	marks, err := p.packDue()
 	if err == nil {
-		err = e.syncSteps()
+		err = p.e.syncSteps()
 	}
 	if err == nil {
-		e.behind.mu.Lock()
-		defer e.behind.mu.Unlock()
-		e.behind.keep(marks)
+		p.e.behind.mu.Lock()
+		defer p.e.behind.mu.Unlock()
+		p.e.behind.keep(marks)
 	}
 	return err
 }
 
 // packDue gives Pebble all that is due in one step, in the order in which it was committed.
-func (e *Engine) packDue() ([]trackMark, error) {
-	w, p := &e.behind, &e.packs
+func (p *packs) packDue() ([]trackMark, error) {
+	w := &p.e.behind
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w.mu.Lock()
@@ -149,14 +150,14 @@ func (e *Engine) packDue() ([]trackMark, error) {
 		}
 	}
 	if p.links = links; len(links) == 0 {
-		return marks, e.err()
+		return marks, p.e.err()
 	}
 	slices.Sort(links)
 	if p.batch == nil {
-		p.batch = e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(int(e.opts.packTableBytes / 2)))
+		p.batch = p.e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(int(p.e.opts.packTableBytes / 2)))
 	}
 	b := p.batch
-	if int64(total) > e.opts.packTableBytes { // Pebble keeps such a batch until it is flushed, and would double it as it grew
+	if int64(total) > p.e.opts.packTableBytes { // Pebble keeps such a batch until it is flushed, and would double it as it grew
 		_ = b.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+total+total/64)) // an empty one is sound
 	}
 	defer b.Reset()
@@ -180,7 +181,7 @@ func (e *Engine) packDue() ([]trackMark, error) {
 	if cap(p.encoded) > maxIdleBatch {
 		p.encoded = nil
 	}
-	return marks, e.commit(b)
+	return marks, p.e.commit(b)
 }
 
 // dropPacks adds to a step the deletion of the packs from before a buffer.
@@ -193,21 +194,21 @@ func (p *packs) dropPacks(b *pebble.Batch, before uint64) {
 	}
 }
 
-// replayPacks returns the first buffer, with what earlier runs have packed from a buffer on.
-func (e *Engine) replayPacks(from uint64) (*buffer.Buffer, error) {
+// replay returns the first buffer, with what earlier runs have packed from a buffer on.
+func (p *packs) replay(from uint64) (*buffer.Buffer, error) {
 	var size, items int
 	next := from
-	err := e.eachPacked(from, func(number uint64, _ buffer.Op, key, value []byte) {
+	err := p.each(from, func(number uint64, _ buffer.Op, key, value []byte) {
 		size, items, next = size+buffer.ItemHeader+len(key)+len(value), items+1, number+1
 	})
 	if err != nil {
 		return nil, err
 	}
-	b := buffer.New(max(size, e.opts.bufferBytes()), items)
+	b := buffer.New(max(size, p.e.opts.bufferBytes()), items)
 	b.Number = next
 	defer b.Publish()
-	return b, e.eachPacked(from, func(number uint64, op buffer.Op, key, value []byte) {
-		e.packs.newest, e.packs.some = number, true
+	return b, p.each(from, func(number uint64, op buffer.Op, key, value []byte) {
+		p.newest, p.some = number, true
 		var hash uint64
 		if isHashed(op, key) {
 			hash = entryHash(key)
@@ -216,9 +217,9 @@ func (e *Engine) replayPacks(from uint64) (*buffer.Buffer, error) {
 	})
 }
 
-// eachPacked reads the packs of 9dd52c34 too, whose keys end after the first number.
-func (e *Engine) eachPacked(from uint64, fn func(number uint64, op buffer.Op, key, value []byte)) error {
-	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: packKey(from, 0)[:9], UpperBound: []byte{packPrefix + 1}})
+// each reads the packs of 9dd52c34 too, whose keys end after the first number.
+func (p *packs) each(from uint64, fn func(number uint64, op buffer.Op, key, value []byte)) error {
+	it, err := p.e.db.NewIter(&pebble.IterOptions{LowerBound: packKey(from, 0)[:9], UpperBound: []byte{packPrefix + 1}})
 	if err != nil {
 		return err
 	}

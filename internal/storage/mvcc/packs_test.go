@@ -71,7 +71,7 @@ func TestPacksGoWithTheirBuffer(t *testing.T) {
 		check(t, b.Commit())
 		if check(t, e.SyncUndeferred()); n%50 == 0 {
 			packed := 0
-			check(t, e.eachPacked(0, func(_ uint64, _ buffer.Op, key, value []byte) { packed += len(key) + len(value) }))
+			check(t, e.packs.each(0, func(_ uint64, _ buffer.Op, key, value []byte) { packed += len(key) + len(value) }))
 			equal(t, packed > 0 && packed <= e.opts.maxBuffered(), true)
 		}
 	}
@@ -116,7 +116,7 @@ func TestLargeSyncIsAFlushAndNoPack(t *testing.T) {
 	}
 	check(t, e.SyncUndeferred())
 	packed := 0
-	check(t, e.eachPacked(0, func(_ uint64, _ buffer.Op, _, value []byte) { packed += len(value) }))
+	check(t, e.packs.each(0, func(_ uint64, _ buffer.Op, _, value []byte) { packed += len(value) }))
 	if packed > e.opts.maxPacked() || track.Kept() != writes {
 		t.Errorf("%d bytes were packed, and %d writes are kept", packed, track.Kept())
 	}

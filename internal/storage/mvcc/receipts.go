@@ -27,6 +27,7 @@ import (
 // Ingests are not ordered with the batches, so they have receipts of their own, which work
 // the same way. The step after each says how many there have been.
 type receipts struct {
+	e *Engine
 	// ingests counts them, counted is what the steps say, and unflushed is the first buffer that they lack. The flusher's lock guards these.
 	ingests, counted, unflushed uint64
 	// mu is held across a commit, so that steps reach Pebble in order.
@@ -85,15 +86,15 @@ func ingestKey(count uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{ingestPrefix}, count)
 }
 
-// writeIngestReceipt gives the next ingest its receipt. With it the tables will have the buffers before unflushed.
-func (e *Engine) writeIngestReceipt(table *sstable.Writer, unflushed uint64) (err error) {
-	last := e.receipts.ingests
+// writeForIngest gives the next ingest its receipt. With it the tables will have the buffers before unflushed.
+func (r *receipts) writeForIngest(table *sstable.Writer, unflushed uint64) (err error) {
+	last := r.ingests
 	if last == 0 {
 		err = table.Set(ingestKey(0), nil) // the origin
 	} else {
 		err = table.Delete(ingestKey(last))
 	}
-	note := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.opts.Stamp()), unflushed)
+	note := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.e.opts.Stamp()), unflushed)
 	return errors.Join(err, table.Set(ingestKey(last+1), note))
 }
 
@@ -126,12 +127,12 @@ func (e *Engine) ingest(paths []string, clear keys.Span, unflushed uint64) (err 
 }
 
 // checkIngests returns ErrDamaged unless the tables have every ingest up to some point, and as many as the steps have counted.
-func (e *Engine) checkIngests(counted []uint64) error {
-	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: []byte{ingestPrefix}, UpperBound: []byte{ingestPrefix + 1}})
+func (r *receipts) checkIngests(counted []uint64) error {
+	it, err := r.e.db.NewIter(&pebble.IterOptions{LowerBound: []byte{ingestPrefix}, UpperBound: []byte{ingestPrefix + 1}})
 	if err != nil {
 		return err
 	}
-	r, found := &e.receipts, []uint64{}
+	found := []uint64{}
 	for ok := it.First(); ok; ok = it.Next() {
 		r.ingests = binary.BigEndian.Uint64(it.Key()[1:])
 		if found = append(found, r.ingests); len(it.Value()) > 0 {
@@ -150,10 +151,10 @@ func (e *Engine) checkIngests(counted []uint64) error {
 	return nil
 }
 
-// checkReceipts returns ErrDamaged unless the engine is whole up to Options.Vouched at least.
+// check returns ErrDamaged unless the engine is whole up to Options.Vouched at least.
 // Otherwise it returns the slips of the ingests that a crash cut short.
-func (e *Engine) checkReceipts() (slips []uint64, err error) {
-	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: []byte{receiptPrefix}, UpperBound: []byte{receiptPrefix + 1}})
+func (r *receipts) check() (slips []uint64, err error) {
+	it, err := r.e.db.NewIter(&pebble.IterOptions{LowerBound: []byte{receiptPrefix}, UpperBound: []byte{receiptPrefix + 1}})
 	if err != nil {
 		return nil, err
 	}
@@ -163,21 +164,21 @@ func (e *Engine) checkReceipts() (slips []uint64, err error) {
 		if steps[kind] = append(steps[kind], binary.BigEndian.Uint64(it.Key()[2:])); kind == kindReceipt {
 			note = bytes.Clone(it.Value())
 		} else if kind == kindDeadValues {
-			e.gathering.recall(it.Value())
+			r.e.gathering.recall(it.Value())
 		}
 	}
 	if err := it.Close(); err != nil {
 		return nil, err
 	}
-	r, found := &e.receipts, steps[kindReceipt]
+	found := steps[kindReceipt]
 	if len(found) > 0 {
 		r.last.Store(found[len(found)-1])
 	}
 	switch {
 	case len(found) > 1, len(found) != len(steps[kindOrigin]):
 		return nil, fmt.Errorf("%w: writes are missing from the middle, as its receipts are %v", ErrDamaged, found)
-	case r.last.Load() < e.opts.Vouched:
-		return nil, fmt.Errorf("%w: it ends at step %d, though step %d had been synced", ErrDamaged, r.last.Load(), e.opts.Vouched)
+	case r.last.Load() < r.e.opts.Vouched:
+		return nil, fmt.Errorf("%w: it ends at step %d, though step %d had been synced", ErrDamaged, r.last.Load(), r.e.opts.Vouched)
 	}
 	r.recoveredStamp = binary.BigEndian.Uint64(note)
 	listed := slices.Collect(slices.Chunk(note[8:], 8))
@@ -186,11 +187,11 @@ func (e *Engine) checkReceipts() (slips []uint64, err error) {
 			return nil, fmt.Errorf("%w: the table that was installed at step %d is missing", ErrDamaged, slip)
 		}
 	}
-	return steps[kindSlip], e.checkIngests(steps[kindIngests])
+	return steps[kindSlip], r.checkIngests(steps[kindIngests])
 }
 
-func (e *Engine) withdrawSlips(slips []uint64) error {
-	b := e.db.NewBatch()
+func (r *receipts) withdrawSlips(slips []uint64) error {
+	b := r.e.db.NewBatch()
 	defer b.Close()
 	for _, slip := range slips {
 		_ = b.Delete(appendReceiptKey(nil, kindSlip, slip), nil)
@@ -198,7 +199,7 @@ func (e *Engine) withdrawSlips(slips []uint64) error {
 	if b.Empty() {
 		return nil
 	}
-	return errors.Join(e.receipts.commitStep(b, e.receipts.recoveredStamp), e.err())
+	return errors.Join(r.commitStep(b, r.recoveredStamp), r.e.err())
 }
 
 // Durable returns the latest step that a Sync has made durable since Open. Keep it

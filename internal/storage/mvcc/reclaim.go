@@ -113,7 +113,7 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	if err := e.shedPacks(ctx, written); err != nil {
 		return err
 	}
-	return errors.Join(e.space.compactShunned(ctx), e.gatherIfDue(ctx, written), e.space.reclaim(ctx, written))
+	return errors.Join(e.space.compactShunned(ctx), e.gathering.runIfDue(ctx, written), e.space.reclaim(ctx, written))
 }
 
 // reclaim is told how much the engine has been given in this run.

@@ -84,14 +84,14 @@ func openView(view *enginefs.Remains, dir string, opts Options) (_ *Engine, err 
 		err = e.readOwnRecords()
 	}
 	if err == nil {
-		err = e.checkIngests(nil)
+		err = e.receipts.checkIngests(nil)
 	}
 	if err != nil {
 		return nil, openError(dir, errors.Join(err, e.CloseRemains()))
 	}
 	var first *buffer.Buffer
-	if _, err = e.checkReceipts(); err == nil {
-		first, err = e.replayPacks(e.receipts.unflushed)
+	if _, err = e.receipts.check(); err == nil {
+		first, err = e.packs.replay(e.receipts.unflushed)
 	}
 	if err != nil && e.receipts.ingests == 0 { // nothing vouches for the tables
 		return nil, openError(dir, errors.Join(err, e.CloseRemains()))

@@ -30,7 +30,7 @@ func (b *Batch) Rewind(span keys.Span, to int64, undone func(Record) bool) (int,
 		c := &g.changes.List[i]
 		b.changes.Add(c.Op, c.Hash, g.changes.Key(c), g.changes.Value(c))
 	}
-	b.e.noteDeleted(g.values, false)
+	b.e.gathering.noteDeleted(g.values, false)
 	b.cleared = append(b.cleared, clearing{cloneSpan(span), g.extent}) // the cache has those versions as the newest
 	return g.Len(), nil
 }

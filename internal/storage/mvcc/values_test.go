@@ -234,16 +234,16 @@ func TestThinValueFilesAreJoined(t *testing.T) {
 	t.Parallel()
 	e := openEngine(t, vfs.NewMem())
 	const flushes, n = 20, 4 * thinShare
-	thin := func(f *usage) bool { return f.live*thinShare < f.stretches*e.stretchBytes() }
+	thin := func(f *usage) bool { return f.live*thinShare < f.stretches*e.gathering.stretchBytes() }
 	putNoise(t, e, 30*n, 1, 1, 1000)
 	for ts := range int64(flushes) {
 		putNoise(t, e, 30*n, 30, 2+ts, 70)
 	}
-	equal(t, slices.ContainsFunc(must(e.tally(t.Context())), thin), true)
+	equal(t, slices.ContainsFunc(must(e.gathering.tally(t.Context())), thin), true)
 	want := must(digestOf(e))
-	check(t, e.choose(t.Context(), usualUrge))
+	check(t, e.gathering.choose(t.Context(), usualUrge))
 	reclaimUntil(t, e, "the files to be joined", func() bool { return len(e.gathering.chosen) == 0 })
-	equal(t, slices.ContainsFunc(must(e.tally(t.Context())), thin), false)
+	equal(t, slices.ContainsFunc(must(e.gathering.tally(t.Context())), thin), false)
 	equal(t, must(digestOf(e)), want)
 }
 
