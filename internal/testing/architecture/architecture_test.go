@@ -5,6 +5,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"path"
@@ -167,5 +168,28 @@ func TestNoPebbleSnapshots(t *testing.T) {
 			}
 			return true
 		})
+	}
+}
+
+// fixtures are the harnesses that every storm and script calls. No type of the product may be listed here.
+var fixtures = []string{"testing/chaos.run", "testing/sim.Cluster"}
+
+// A type with more methods than this has more than one job. Give a part of its state a type of its own, with the methods that use it.
+const mostMethods = 100
+
+func TestNoTypeHasTooManyMethods(t *testing.T) {
+	methods := map[string]int{}
+	for _, f := range sources(t) {
+		for _, decl := range f.Decls {
+			if fn, ok := decl.(*ast.FuncDecl); ok && fn.Recv != nil {
+				receiver, _, _ := strings.Cut(strings.TrimPrefix(types.ExprString(fn.Recv.List[0].Type), "*"), "[")
+				methods[f.pkg+"."+receiver]++
+			}
+		}
+	}
+	for name, count := range methods {
+		if excused := slices.Contains(fixtures, name); count > mostMethods != excused {
+			t.Errorf("%s has %d methods, and the limit is %d (listed as a fixture: %v)", name, count, mostMethods, excused)
+		}
 	}
 }
