@@ -164,6 +164,8 @@ func (r *Record) lock(i int) steps.Lock {
 	return l
 }
 
+func (r *Record) extent(i int) steps.Extent { return steps.FirstExtent(r.List[r.start(i):]) }
+
 func (r *Record) start(i int) int {
 	if i == r.Len() {
 		return len(r.List)
@@ -173,7 +175,7 @@ func (r *Record) start(i int) int {
 
 // from returns the place of the first lock that does not lie before a key.
 func (r *Record) from(key []byte) int {
-	return sort.Search(r.Len(), func(i int) bool { return !steps.FirstExtent(r.List[r.start(i):]).Before(key) })
+	return sort.Search(r.Len(), func(i int) bool { return !r.extent(i).Before(key) })
 }
 
 // On yields the record's locks that meet an extent, in order.

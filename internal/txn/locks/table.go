@@ -96,10 +96,10 @@ func (t *Table) Grant(s Session, grant int64, list []byte, at time.Duration) *Ta
 	return t
 }
 
-// Near returns a table that has all the locks which a list's may meet, and few others. The list must be in order.
+// Near returns a table that has all the locks which a list's may meet, less the records that lie to one side. The list must be in order.
 func (t *Table) Near(list []byte) *Table {
-	const worthSifting = 8
-	if len(t.Records()) < worthSifting {
+	const worthSifting, longList = 8, 4 << 10
+	if len(t.Records()) < worthSifting || len(list) < longList { // the filters are quicker
 		return t
 	}
 	first, _ := steps.FirstLock(list)
@@ -107,8 +107,7 @@ func (t *Table) Near(list []byte) *Table {
 	for last = range steps.Locks(list) {
 	}
 	return t.Without(func(r *Record) bool {
-		i := r.from(first.Key)
-		return i == r.Len() || last.Before(r.lock(i).Key)
+		return r.Len() == 0 || last.Before(r.extent(0).Key) || r.extent(r.Len()-1).Before(first.Key)
 	})
 }
 
@@ -128,11 +127,15 @@ func (t *Table) Since() int64 {
 // Earliest returns the record that has the earliest of the locks on an extent, or nil. Its Number is the time up to
 // which the extent's history is complete (R28). An opaque record counts as a lock on every key since before all time.
 func (t *Table) Earliest(e steps.Extent) (earliest *Record) {
-	for _, r := range t.Records() {
+	if t == nil {
+		return nil
+	}
+	hash := Hash(e.Key)
+	for _, r := range t.records {
 		if r.Kind() == oldHold {
 			return r
 		}
-		if r.Kind() == Held && (earliest == nil || r.Number < earliest.Number) {
+		if r.Kind() == Held && (earliest == nil || r.Number < earliest.Number) && (e.IsSpan() || r.MayHave(hash)) {
 			if _, meets := r.First(e); meets {
 				earliest = r
 			}
