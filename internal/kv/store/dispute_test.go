@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ type recoveryCount struct{ locks, homes int }
 
 func (n *recoveryCount) Finish(*seampb.Session, []*seampb.SessionStep) { n.homes++ }
 
-func (n *recoveryCount) End(r *seampb.Reminder, _ time.Duration) {
+func (n *recoveryCount) End(r *seampb.Reminder, _ time.Duration, _ *atomic.Bool) {
 	if r.Parts == nil {
 		n.homes++
 	} else {

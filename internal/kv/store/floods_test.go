@@ -74,3 +74,19 @@ func TestLostHomeHoldsUpOtherRecoveriesAndLocksOnlyForAWhile(t *testing.T) {
 	}
 	c.lock(other, "b")
 }
+
+// Under overload every lock is old. To refuse new ones then would keep the old ones from ever being used.
+func TestOldLocksOfALiveCoordinatorKeepNoNewOnesOut(t *testing.T) {
+	t.Parallel()
+	c, s := leaderForLocks(t)
+	r, session := c.recoverWith(true), c.openSession("home")
+	names := make([]string, floodKeys)
+	for i := range names {
+		names[i] = fmt.Sprintf("%040d", i)
+	}
+	c.served(step(session.Lock(names...)))
+	c.run(time.Second)
+	if got := c.answerOf(s, step(bystep.New("elsewhere", 3).Lock("b"))); got.GetError() != nil || r.reminded == 0 {
+		t.Errorf("after %d reminders, a new Lock got %v", r.reminded, got)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,8 +22,8 @@ var ours, theirs = bystep.New("home", 1), bystep.New("home", 2)
 // noRecovery leaves a lock until some step releases it.
 type noRecovery struct{}
 
-func (noRecovery) End(*seampb.Reminder, time.Duration)           {}
-func (noRecovery) Finish(*seampb.Session, []*seampb.SessionStep) {}
+func (noRecovery) End(*seampb.Reminder, time.Duration, *atomic.Bool) {}
+func (noRecovery) Finish(*seampb.Session, []*seampb.SessionStep)     {}
 
 func step(w *seampb.Write) *seampb.Request { return &seampb.Request{Write: w} }
 

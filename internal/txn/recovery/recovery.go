@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -61,7 +62,8 @@ func (r *Recoverer) begin(j job) (done func()) {
 }
 
 // End ends a reminder's session and finishes its locks, unless the coordinator answers in time that it will see to them.
-func (r *Recoverer) End(reminder *seampb.Reminder, patience time.Duration) {
+// It then sets kept, unless that is nil.
+func (r *Recoverer) End(reminder *seampb.Reminder, patience time.Duration, kept *atomic.Bool) {
 	s, bare := reminder.Session, reminder.Parts
 	j := job{nonce: s.Nonce, opened: s.Opened}
 	for p := range steps.Parts(bare) {
@@ -74,10 +76,10 @@ func (r *Recoverer) End(reminder *seampb.Reminder, patience time.Duration) {
 		r.end(s, bare, done)
 	default:
 		r.cluster.Remind(reminder, patience, func(keep bool) {
-			if keep {
-				done()
-			} else {
+			if !keep {
 				r.end(s, bare, done)
+			} else if done(); kept != nil {
+				kept.Store(true)
 			}
 		})
 	}

@@ -83,16 +83,6 @@ func Locks(list []byte) iter.Seq[Lock] {
 	}
 }
 
-// AnyMeets reports whether some lock in a list meets an extent.
-func AnyMeets(list []byte, e Extent) bool {
-	for l := range Locks(list) {
-		if l.Meets(e) {
-			return true
-		}
-	}
-	return false
-}
-
 // Status is what became of a Lock.
 type Status uint8
 

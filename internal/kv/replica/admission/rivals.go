@@ -16,11 +16,21 @@ const (
 
 // A rival is a session that has found an extent busy. Once it asks again, and until it has had its turn, or has stopped asking, none that came later gets that.
 type rival struct {
-	steps.Extent
+	steps.Lock
 	nonce uint64
 	until time.Duration
 	// waits is set once it has asked again. It may only have been waiting for another key.
 	waits bool
+}
+
+// keepsOut reports whether one of a list's locks must wait for the rival's turn. One that could share the key with it need not.
+func (r *rival) keepsOut(list []byte) bool {
+	for l := range steps.Locks(list) {
+		if l.Meets(r.Extent) && (l.Flags&r.Flags&steps.Adds == 0 || l.Sequencer != r.Sequencer) {
+			return true
+		}
+	}
+	return false
 }
 
 // rivals are in the order in which they first asked.
@@ -53,11 +63,13 @@ func (all *rivals) note(step *seampb.SessionStep, reply *seampb.StepReply, soon 
 		}
 		switch i := slices.IndexFunc(*all, func(r rival) bool { return r.nonce == step.Session.Nonce && r.Meets(asked.Extent) }); {
 		case i >= 0 && g.Status == steps.Busy: // it keeps its place
-			(*all)[i].until, (*all)[i].waits = until, true
+			r := &(*all)[i]
+			r.until, r.waits, r.Flags, r.Escrow = until, true, asked.Flags, asked.Escrow
 		case i >= 0:
 			*all = slices.Delete(*all, i, i+1)
 		case g.Status == steps.Busy && len(*all) < maxRivals:
-			*all = append(*all, rival{steps.Extent{Key: slices.Clone(asked.Key), End: slices.Clone(asked.End)}, step.Session.Nonce, until, queues})
+			asked.Key, asked.End = slices.Clone(asked.Key), slices.Clone(asked.End)
+			*all = append(*all, rival{asked, step.Session.Nonce, until, queues})
 		}
 	}
 }

@@ -88,18 +88,20 @@ func (q *Queue) withoutStranded(all rivals) rivals {
 		lock := q.machine.Data.Locks.Earliest(r.Extent)
 		return lock != nil && q.isOverdue(lock) && lock.FlagsOf(r.Key)&steps.Adds != 0
 	}
-	if !slices.ContainsFunc(all, stranded) {
+	if len(all) == 0 || !slices.ContainsFunc(q.machine.Data.Locks.Records(), q.isOverdueLock) {
 		return all
 	}
 	return slices.DeleteFunc(slices.Clone(all), stranded)
 }
+
+func (q *Queue) isOverdueLock(r *locks.Record) bool { return r.Kind() == locks.Held && q.isOverdue(r) }
 
 // onto returns what a step puts in the log. The request stays as it is, since it may be proposed again.
 func (r refusals) onto(w *seampb.Write) *seampb.Write {
 	s := w.Step
 	for i, other := range r.rivals {
 		waitedLonger := func(own rival) bool { return own.nonce == s.Session.Nonce && own.Meets(other.Extent) }
-		if other.waits && !slices.ContainsFunc(r.rivals[:i+1], waitedLonger) && steps.AnyMeets(s.Locks, other.Extent) {
+		if other.waits && !slices.ContainsFunc(r.rivals[:i+1], waitedLonger) && other.keepsOut(s.Locks) {
 			r.fenced = steps.AppendLock(slices.Clip(r.fenced), steps.Lock{Extent: other.Extent, Flags: steps.Rival})
 		}
 	}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -31,7 +32,8 @@ const (
 // Its methods are called on a worker, and must only start the work.
 type Recoverer interface {
 	// End ends a reminder's session and finishes its locks, unless the coordinator answers in time that it will see to them.
-	End(r *seampb.Reminder, patience time.Duration)
+	// It then sets kept, unless that is nil.
+	End(r *seampb.Reminder, patience time.Duration, kept *atomic.Bool)
 	// Finish unlocks all the batches of a session that has ended, and then has its home forget it.
 	Finish(s *seampb.Session, batches []*seampb.SessionStep)
 }
@@ -56,6 +58,8 @@ type sweeper struct {
 type recovery struct {
 	at    time.Duration
 	times int
+	// kept is set once the coordinator has answered, and so there is nothing to recover.
+	kept *atomic.Bool
 }
 
 // WatchLocks makes sure that SweepLocks will run in time.
@@ -94,7 +98,9 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 	if s.asked, s.late, s.behind = nil, false, false; table == nil || s.machine.State.Doubts(s.raft.ID()) {
 		return 0
 	}
+	var heard map[string]time.Duration
 	if slices.ContainsFunc(table.Records(), func(r *locks.Record) bool { return now >= r.At+usualPatience }) {
+		heard = lastHeard(table)
 		s.entryTakes = syncsPerEntry * s.raft.Tally().MajoritySync() // few get so old, and asking takes a lock that all ranges share
 	}
 	if s.entryTakes > usualPatience {
@@ -105,7 +111,7 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 		last := before[r]
 		ok := s.clock.Due(r.At+first) && (last.times == 0 || s.clock.Due(last.at+again))
 		if ok {
-			last = recovery{now, last.times + 1}
+			last = recovery{now, last.times + 1, new(atomic.Bool)}
 			s.clock.WakeIn(again)
 		}
 		if last.times > 0 {
@@ -118,15 +124,17 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 	}
 	room := recoveryWindow - s.shared.recovering.Load() + had
 	for r := range table.Each(locks.Held) { // the oldest come first
+		alive := min(max(heard[string(r.Session)]-r.At, 0), askAgain) // or slow rounds would have a reminder for every step
 		if recovering > 0 && recovering >= room && before[r].times == 0 {
-			s.behind = s.behind || s.clock.Due(r.At+s.patience())
+			s.behind = s.behind || s.clock.Due(r.At+alive+s.patience())
 			continue
 		}
-		ok, times := due(r, usualPatience, s.patience()+askAgain) // a live coordinator answers without a disk
-		if times > 0 && times <= windowAsks {
-			recovering += recoveryBytes(r)
-		} else if times > 0 {
+		ok, times := due(r, alive+usualPatience, s.patience()+askAgain) // a live coordinator answers without a disk
+		kept := s.asked[r].kept
+		if times > windowAsks {
 			s.stranded++
+		} else if times > 0 && !kept.Load() {
+			recovering += recoveryBytes(r)
 		}
 		if s.late = s.late || times > 1; !ok {
 			continue
@@ -136,7 +144,7 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 			reminder.Overdue, patience = true, overduePatience
 		}
 		s.env.Counters.Recoveries.Add(1)
-		s.shared.Recoverer.End(reminder, patience)
+		s.shared.Recoverer.End(reminder, patience, kept)
 	}
 	if s.behind {
 		s.clock.WakeIn(grace)
@@ -145,13 +153,24 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 		switch ok, _ := due(h.latest, idlePatience, idlePatience); {
 		case !ok:
 		case h.open:
-			s.shared.Recoverer.End(&seampb.Reminder{Session: h.latest.Session.Message()}, idlePatience)
+			s.shared.Recoverer.End(&seampb.Reminder{Session: h.latest.Session.Message()}, idlePatience, nil)
 		default:
 			s.env.Counters.Recoveries.Add(1)
 			s.shared.Recoverer.Finish(h.latest.Session.Message(), h.unlocks())
 		}
 	}
 	return recovering
+}
+
+// lastHeard returns when each session last took a lock that it still has.
+func lastHeard(table *locks.Table) map[string]time.Duration {
+	heard := map[string]time.Duration{}
+	for _, r := range slices.Backward(table.Records()) {
+		if r.Kind() == locks.Held && r.At > heard[string(r.Session)] {
+			heard[string(r.Session)] = r.At
+		}
+	}
+	return heard
 }
 
 // hurry reminds the coordinator of a lock that a scan has waited for in vain, before the sweep would.
@@ -161,7 +180,7 @@ func (s *sweeper) hurry(lock *locks.Record) {
 		return
 	}
 	s.hurriedAt = now
-	s.shared.Recoverer.End(&seampb.Reminder{Session: lock.Session.Message(), Parts: lock.Bare(), Awaited: true}, s.patience())
+	s.shared.Recoverer.End(&seampb.Reminder{Session: lock.Session.Message(), Parts: lock.Bare(), Awaited: true}, s.patience(), nil)
 }
 
 // recoveryBytes is about the memory that the recovery of a record takes.
