@@ -42,7 +42,8 @@ func (s *spreader) see(now time.Duration) {
 }
 
 func (s *spreader) at(now time.Duration) (shares, asks bool) {
-	return int64(now) < s.sharesUntil.Load(), int64(now) < s.asksUntil.Load()
+	asks = int64(now) < s.asksUntil.Load()
+	return asks || int64(now) < s.sharesUntil.Load(), asks
 }
 
 func (s *spreader) isDue(now time.Duration) bool { return now >= s.began+window }

@@ -102,6 +102,54 @@ func TestWhatNeedsAKeyAloneGetsATurnAmongAddLocks(t *testing.T) {
 	}
 }
 
+// R33
+func TestPaymentThatWaitsForASlowRangeKeepsNoFeeFromOthers(t *testing.T) {
+	t.Parallel()
+	c, all := startSharing(t, "X")
+	answered := keepTransacting(all[0], "fee")
+	c.RunFor(40 * time.Millisecond)
+	usual, slow := *answered, holding(c, "X lock m")
+	waiting := all[0].Transact(adding("fee", "m"), time.Minute, nil)
+	if c.RunFor(40 * time.Millisecond); slow.Held() != 1 || *answered-usual < usual*3/4 {
+		t.Errorf("%d fees were taken beside it, against %d before", *answered-usual, usual)
+	}
+	if slow.Release(); waiting.Wait().Error != nil {
+		t.Error(waiting.Response)
+	}
+}
+
+// R33. If they were sent back, every node's load would move to the first.
+func TestCrowdOfCreditsTakesTurnsWithOneWhoNeedsTheTotal(t *testing.T) {
+	t.Parallel()
+	c, all := startSharing(t, "X", "Y", "Z")
+	declined := 0
+	var again func(*seampb.Response)
+	again = func(*seampb.Response) {
+		declined++
+		c.After(0, func() { all[0].Transact(debit("fee", 1<<30), time.Minute, again) })
+	}
+	for range 3 {
+		again(nil)
+		c.RunFor(time.Millisecond)
+	}
+	for range 5 {
+		c.RunFor(20 * time.Millisecond)
+		var calls []*Call
+		for i := range 40 {
+			calls = append(calls, all[1+i%2].Transact(adding("fee"), time.Minute, nil))
+		}
+		began, before := c.now, declined
+		for _, call := range calls {
+			if r := call.Wait(); r.Error != nil || c.now-began > 100*time.Millisecond {
+				t.Fatalf("a credit took %v: %v", c.now-began, r.Error)
+			}
+		}
+		if c.RunFor(50 * time.Millisecond); declined == before {
+			t.Fatal("no debit was judged after the credits")
+		}
+	}
+}
+
 // R28. The later add lock was granted since the get came, but the key has never been free.
 func TestGetIsNotAnsweredAtTheGrantOfAnAddLockThatJoinedAnother(t *testing.T) {
 	t.Parallel()

@@ -17,11 +17,14 @@ const (
 	// sole is among the wants of all but a quiet leg, and is never sent. Only an exclusive lock has it.
 	sole  steps.Flags = 1 << 15
 	apart             = steps.Queues | steps.Yields
-	// A reader's gap, or another's turn with a key, takes about stepsPerTurn. A key is contended if it is busy for longer, or again within recentTurns.
-	stepsPerTurn, recentTurns = 6, 8
-	shortestTurn              = 5 * time.Millisecond
+	// A reader's gap, or another's turn with a key, takes about stepsPerTurn or cyclesPerTurn. A key is contended if it is busy for longer, or again within recentTurns.
+	stepsPerTurn, cyclesPerTurn, recentTurns = 6, 3, 8
+	shortestTurn, longestTurn                = 5 * time.Millisecond, 500 * time.Millisecond
 	// A debit that has not fitted is tried so many more times before it is sent back. On a busy account, credits soon come.
 	mostMisses = 2
+	// Once the first coordinator has needed a busy key's exact balance, it asks for no add lock on it for soleFor.
+	// It would soon need that again, and each time wait for the slowest of all the holders.
+	soleFor = time.Second
 )
 
 // adding is what a slot has for add locks.
@@ -30,6 +33,10 @@ type adding struct {
 	ask    steps.Escrow
 	sum    int64
 	askers int
+	// queues is set if its Lock has a place in line, though its transactions yield. Most of them credit the key, as they
+	// would a fee account. To send them back would put all the nodes' load on one, for the sake of one turn.
+	queues    bool
+	soleUntil time.Duration
 	// busySince is when it was first refused, of late. recurs is set if that was soon after the time before.
 	busySince time.Duration
 	recurs    bool
@@ -90,8 +97,14 @@ func (t *Transaction) askToAdd() {
 
 func (l *slot) asksToAdd() bool { return l.asked&sole == 0 && l.asked&(steps.Queues|steps.Yields) != 0 }
 
+// isVital reports whether most of so many transactions want the slot.
+func (l *slot) isVital(active int) bool { return l.askers > max(active/2, fewAskers) }
+
 // request returns the slot's Lock.
-func (l *slot) request(sequencer uint64) steps.Lock {
+func (l *slot) request(sequencer uint64, active int) steps.Lock {
+	if l.queues = l.isVital(active) && l.asksToAdd() && l.ask.Allowance == 0 && l.asked&steps.Yields != 0; l.queues {
+		l.asked = l.asked&^steps.Yields | steps.Queues
+	}
 	if sequencer == 0 || !l.asksToAdd() {
 		return steps.Lock{Extent: l.Extent, Flags: l.asked &^ sole}
 	}
@@ -135,7 +148,7 @@ func (s *session) runShort(b *batch, t *Transaction) bool {
 	case t.yields:
 		return s.sendBack(t, u.slot)
 	default:
-		u.wants |= sole
+		u.wants, u.slot.soleUntil = u.wants|sole, s.now+soleFor
 	}
 	return false
 }
@@ -160,12 +173,17 @@ func (t *Transaction) withReceipt(e steps.Effect) steps.Effect {
 	return e
 }
 
-func (s *session) turn() time.Duration { return max(stepsPerTurn*s.usual, shortestTurn) }
+func (s *session) turn() time.Duration {
+	return max(stepsPerTurn*s.usual, min(cyclesPerTurn*s.cycle, longestTurn), shortestTurn)
+}
 
 // noteBusy takes the first refusal of a run of them.
 func (s *session) noteBusy(l *slot) {
 	l.busySince, l.recurs = max(s.now, 1), l.busySince != 0 && s.now-l.busySince < recentTurns*s.turn()
 }
+
+// yieldsFor reports whether the transaction is to be sent back if a key stays busy.
+func (t *Transaction) yieldsFor(busy *slot) bool { return t.yields && !busy.queues }
 
 // awaitsTurn reports whether a transaction that shares its keys is to keep them all, while one is busy.
 // Most are free again within a round, and to let go of the others would cost another.
@@ -174,7 +192,15 @@ func (s *session) awaitsTurn(t *Transaction, busy *slot) bool {
 		return !t.narrowed && s.now-busy.busySince <= s.patience()
 	}
 	crowded := busy.recurs || busy.askers > 1 && busy.asked&sole != 0
-	return t.sharing != 0 && !t.hasSpans && !t.narrowed && s.now-busy.busySince <= s.turn() && !(t.yields && crowded)
+	return t.sharing != 0 && !t.hasSpans && !t.narrowed && s.now-busy.busySince <= s.turn() && !(t.yieldsFor(busy) && crowded)
+}
+
+// renewAddLocks has those that others want too asked for anew, while the transaction waits for a busy key.
+// Newcomers would keep them for ever, though the holder of that key may be waiting for one.
+func (t *Transaction) renewAddLocks() {
+	for l := range t.slots {
+		l.short = l.short || l.adds && l.askers > 1
+	}
 }
 
 func (s *session) sendBack(t *Transaction, contended *slot) bool {

@@ -78,11 +78,13 @@ type Coordinator struct {
 	// homesLeft counts those that have been left since one last answered in time.
 	homesLeft int
 	// usual is how long the median step of a round has lately taken.
-	usual  time.Duration
+	usual time.Duration
+	// cycle is how long it has lately been from one round to the next, with a Commit between them. Others hold their locks about as long.
+	cycle  time.Duration
 	proofs proofs
 	sequencing
 	Stats Stats
-	// Shares has each transaction share its keys from when it is admitted. A backlog that came earlier would keep them from all other nodes.
+	// Shares has each transaction share its keys from its next Locks on. A backlog that came earlier would keep them from all other nodes.
 	Shares bool
 }
 

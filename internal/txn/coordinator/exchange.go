@@ -34,11 +34,14 @@ type flight struct {
 	landed        bool
 	// admin is set if it was sent for operators.
 	admin bool
+	// vital is set if most of the transactions wait for one of its locks, as for a fee account's.
+	vital bool
 }
 
 // exchange begins a round. Each range is sent its parts, and then the Locks of all the transactions that wait, in one command.
 func (s *session) exchange() {
-	s.news, s.mustExchange = s.mustExchange, false // what was granted during the Commit has yet to run
+	afterCommit := s.mustExchange
+	s.news, s.mustExchange = afterCommit, false // what was granted during the Commit has yet to run
 	if s.reviewFlights(); s.drafts == nil {
 		s.countActive()
 		s.admit()
@@ -47,7 +50,7 @@ func (s *session) exchange() {
 	if s.crowded = s.queue.count > 0; len(s.active) > 0 {
 		s.probeHome()
 	}
-	s.beginRound()
+	s.beginRound(afterCommit)
 	for _, f := range s.drafts {
 		step := f.step
 		f.step, f.sent, f.sentIn, f.admin = nil, s.now, s.round, s.admin
@@ -143,6 +146,9 @@ func (s *session) isDue(l *slot) bool {
 	if l.flight != nil || s != s.session && s.awaitsCommit(l) {
 		return false
 	}
+	if s.now < l.soleUntil {
+		l.wants |= sole
+	}
 	if l.grant != 0 && (!l.wanted || l.adds && (l.short || !l.serves(l.wants))) { // a copy of the Lock would only return it
 		s.giveUp(l)
 	}
@@ -186,7 +192,8 @@ func (s *session) draftStep(due []*slot, ahead func()) []*slot {
 	for _, l := range f.slots {
 		l.flight, step.Parts = f, append(step.Parts, l.part...)
 		if l.locking = l.locking && (last == nil || last.Before(l.Key)); l.locking { // two that overlap cannot both be had
-			step.Locks, last = steps.AppendLock(step.Locks, l.request(s.sequencer)), l
+			step.Locks, last = steps.AppendLock(step.Locks, l.request(s.sequencer, len(s.active))), l
+			f.vital = f.vital || l.isVital(len(s.active))
 		}
 	}
 	s.drafts = append(s.drafts, f)

@@ -19,6 +19,9 @@ const (
 	longestBackoff = 25 * time.Millisecond
 	// Most fences lift within promptAsks steps, and the next soon follows. To back off sooner would be to miss the gap.
 	promptAsks = 8
+	smoothing  = 4
+	// A key that no more than fewAskers want does not make its step vital.
+	fewAskers = 8
 )
 
 // rangeAsKnown has the generation too, since an old route may name a range that answers, and no longer has the key.
@@ -32,7 +35,9 @@ type rounds struct {
 	round, timed uint64
 	// The round ends when none of its steps is awaited, or at its deadline. A late grant serves a later batch.
 	launched, awaited int
-	deadline          time.Duration
+	// While a vital step is awaited, a batch would be nearly empty, and so the deadline is only that of its patience.
+	vital           int
+	began, deadline time.Duration
 	// flights are in the order in which they were sent.
 	flights []*flight
 	// overdue has the ranges with an overdue step, and since when each has not been heard from.
@@ -44,15 +49,28 @@ type rounds struct {
 
 func (s *session) patience() time.Duration { return s.stretch(leastPatience) }
 
-func (s *session) beginRound() {
-	s.round++
-	s.launched, s.awaited, s.deadline = 0, 0, s.now+s.patience()
+func (s *session) beginRound(afterCommit bool) {
+	if afterCommit {
+		s.cycle += (min(s.now-s.began, 2*s.patience()) - s.cycle) / smoothing
+	}
+	s.round, s.began = s.round+1, s.now
+	s.launched, s.awaited, s.vital, s.deadline = 0, 0, 0, s.now+s.patience()
+}
+
+func (s *session) roundEnds() time.Duration {
+	if s.vital > 0 {
+		return max(s.deadline, s.began+s.patience())
+	}
+	return s.deadline
 }
 
 func (s *session) launch(f *flight) {
 	s.flights = append(s.flights, f)
 	if _, overdue := s.overdue[f.to]; !overdue {
 		f.round, s.launched, s.awaited = s.round, s.launched+1, s.awaited+1
+		if f.vital {
+			s.vital++
+		}
 	}
 }
 
@@ -61,6 +79,9 @@ func (s *session) land(f *flight) {
 	s.jitter = s.cluster.Random()
 	if _, overdue := s.overdue[f.to]; overdue {
 		s.overdue[f.to] = s.now
+	}
+	if f.vital && f.round == s.round {
+		s.vital--
 	}
 	if f.landed = true; f.round != s.round {
 		s.time(f, took)
@@ -72,7 +93,6 @@ func (s *session) land(f *flight) {
 
 // time counts one step of each round: its median, or its first that is late if the round ended sooner.
 func (s *session) time(f *flight, took time.Duration) {
-	const smoothing = 4
 	if f.round > s.timed {
 		s.timed = f.round
 		s.usual += (min(took, s.patience()) - s.usual) / smoothing

@@ -106,9 +106,9 @@ func (s *session) advance() time.Duration {
 		case k != nil:
 			s.tickets.use()
 			continue
-		case s.awaited > 0 && s.now < s.deadline:
+		case s.awaited > 0 && s.now < s.roundEnds():
 			s.prepare()
-			return s.deadline
+			return s.roundEnds()
 		case !s.news && s.now < s.wakeAt:
 			return s.wakeAt
 		}

@@ -15,8 +15,9 @@ import (
 // So a range that is away holds up nobody but those who need it. No answer depends on any of this (R33).
 
 const (
-	// One that has been passed over by so many batches keeps its keys from younger transactions.
-	mostPasses = 3
+	// One that has been passed over by so many batches keeps its keys from younger transactions, if those are using one that it lacks.
+	// To keep a vital key is to stop them all.
+	mostPasses, mostVitalPasses = 3, 12
 	// One that fences have kept out for insistAfter passes them, and spoils their scans. So that is as long as a fence may hold.
 	insistAfter = time.Second
 )
@@ -77,9 +78,7 @@ func (s *session) admit() {
 			t.fail(errCrowded)
 		} else if !s.needsSilence(t) {
 			s.active, t.since, t.behind, s.guesses = append(s.active, t), s.now, false, s.guesses || t.computes
-			if t.admittedIn = s.round; s.Shares && t.sharing == 0 {
-				t.ShareKeys(false)
-			}
+			t.admittedIn = s.round
 			s.room.take(t.Share, lingeringPerPlace, t.weight)
 			t.trail.admitted = cmp.Or(t.trail.admitted, s.now)
 		}
@@ -143,6 +142,9 @@ func (s *session) markWanted() {
 		var insists steps.Flags
 		if t.fencedFor > s.stretch(insistAfter) {
 			insists = steps.Insists
+		}
+		if s.Shares && t.sharing == 0 {
+			t.ShareKeys(false)
 		}
 		if t.sharing != 0 {
 			t.askToAdd()
@@ -211,14 +213,14 @@ func (s *session) ready(t *Transaction) bool {
 	if !t.joined {
 		return false
 	}
-	granted, kept, holds := true, false, false
+	granted, kept, holds, overtaken := true, false, false, t.hasSpans || t.computes
 	var fenced, busy, late *slot
 	for l, wants := range t.slots {
 		if l.serves(wants) {
 			kept, holds = kept || l.keptIn == s.passes, true
 			continue
 		}
-		switch granted, t.trail.lacked = false, l.hash; {
+		switch granted, t.trail.lacked, overtaken = false, l.hash, overtaken || l.batch != nil; {
 		case s.noteRefusal(t, l, wants) && l.refusal == steps.Fenced:
 			fenced = l
 		case l.refusal == steps.Busy && (l.flight == nil || l.flight.sent < t.since || t.narrowed):
@@ -229,15 +231,18 @@ func (s *session) ready(t *Transaction) bool {
 			late = l
 		}
 	}
+	if busy != nil {
+		t.renewAddLocks()
+	}
 	switch {
 	case granted && t.narrowed: // it asks for the rest again
 		t.leave()
 	case granted:
 		return !kept
 	case busy != nil && fenced == nil && s.awaitsTurn(t, busy):
-	case busy != nil && t.yields:
+	case busy != nil && t.yieldsFor(busy):
 		s.sendBack(t, busy)
-	case busy != nil && s.outranked: // two sessions that both have thousands waiting for the same keys get little done
+	case busy != nil && s.outranked && !busy.queues: // two sessions that both have thousands waiting for the same keys get little done
 		t.fail(errOutranked)
 	case fenced != nil:
 		s.narrow(t, fenced, false)
@@ -247,10 +252,13 @@ func (s *session) ready(t *Transaction) bool {
 		if s.narrow(t, cmp.Or(busy, late), false) {
 			t.timeouts++
 		}
-	case t.passes >= mostPasses && !t.narrowed && !t.surveying:
+	case overtaken && t.passes >= mostPasses && !t.narrowed && !t.surveying:
 		for l := range t.slots {
-			l.keptIn = s.passes
+			if t.passes >= mostVitalPasses || !l.isVital(len(s.active)) {
+				l.keptIn = s.passes
+			}
 		}
+		fallthrough
 	default:
 		t.passes++
 	}
