@@ -84,7 +84,11 @@ func (c *Client) Remind(ctx context.Context, addr string, r *seampb.Reminder) (k
 // GoTicket is too. It asks the first node that answers for a ticket, once, and gives then nil if that fails.
 // To move on, it passes over the last that it asked, for a while.
 func (c *Client) GoTicket(asked *seampb.Ticket, moveOn bool, then func(*seampb.Ticket)) {
-	n := c.candidates.sequencer(c.clock.mono(), moveOn)
+	now := c.clock.mono()
+	if asked.Count == 0 { // it is in doubt, and the other nodes may have a newer list
+		c.candidates.refresh(now, listLasts/10, false)
+	}
+	n := c.candidates.sequencer(now, moveOn)
 	if n == nil {
 		then(nil)
 		return

@@ -76,20 +76,27 @@ func (cs *candidates) choose(now time.Duration, skip int) (chosen *node) {
 			}
 		}
 	}
-	if (chosen == nil || now > time.Duration(cs.listed.Load())+listLasts) && cs.fetching.CompareAndSwap(false, true) {
-		go cs.fetch(chosen == nil)
-	}
+	cs.refresh(now, listLasts, chosen == nil)
 	return chosen
 }
 
+// refresh has the list fetched if it is older than some age, or has no node to use.
+func (cs *candidates) refresh(now, age time.Duration, needed bool) {
+	if (needed || now > time.Duration(cs.listed.Load())+age) && cs.fetching.CompareAndSwap(false, true) {
+		go cs.fetch(needed)
+	}
+}
+
 // sequencer returns the node to ask for a ticket, or nil. It need not be fit to coordinate.
+// It is the last that leads, since every change holds up the adds to busy keys, and the first's load may cost it its leaders.
 func (cs *candidates) sequencer(now time.Duration, moveOn bool) *node {
 	if last := cs.ticketed.Load(); moveOn && last != nil && !last.local {
 		last.noTicketsUntil.Store(int64(now + listLasts))
 	}
 	if list := cs.list.Load(); list != nil {
-		for _, candidate := range *list {
-			if n := candidate.node; now >= time.Duration(n.noTicketsUntil.Load()) && n.usable() {
+		last := leadingIn(*list) - 1
+		for i := range *list {
+			if n := (*list)[(last-i+len(*list))%len(*list)].node; now >= time.Duration(n.noTicketsUntil.Load()) && n.usable() {
 				cs.ticketed.Store(n)
 				return n
 			}

@@ -17,7 +17,7 @@ const (
 	// A key counts as contended for shortestMark. That doubles each time that it is found so again soon after.
 	shortestMark, mostMarkDoublings = 100 * time.Millisecond, 4
 	// If over half of each sample have such a key, for crowdedFor, the first coordinator is the limit anyway.
-	// The others only get in its way, so the client rests from spreading.
+	// The others only get in its way, so the client rests from spreading. That lasts longer each time, up to spreadRest.
 	spreadSample, crowdedFor, spreadRest = 512, time.Second, time.Minute
 	// A transaction of more parts is a batch of its own.
 	mostPartsSpread = 64
@@ -25,6 +25,7 @@ const (
 
 type spreading struct {
 	until, crowdedSince, restsUntil atomic.Int64 // mono
+	rested                          atomic.Int64 // how long, the last time
 	// sampled counts the transactions that might have been spread, and marked those of this sample that had a contended key.
 	sampled, marked atomic.Int64
 	// marks is nil until some key is contended.
@@ -93,7 +94,12 @@ func (s *spreading) endSample(now time.Duration) {
 		s.crowdedSince.Store(int64(now))
 	case int64(now-crowdedFor) >= since:
 		s.crowdedSince.Store(0)
-		s.restsUntil.Store(int64(now + spreadRest))
+		rest := crowdedFor
+		if now < time.Duration(s.restsUntil.Load())+4*crowdedFor {
+			rest = min(4*time.Duration(s.rested.Load()), spreadRest)
+		}
+		s.rested.Store(int64(rest))
+		s.restsUntil.Store(int64(now + rest))
 	}
 }
 
@@ -137,8 +143,11 @@ func (cs *candidates) leading() (among []candidate) {
 	if list := cs.list.Load(); list != nil {
 		among = *list
 	}
-	for len(among) > 1 && among[len(among)-1].bystander {
-		among = among[:len(among)-1]
+	return among[:leadingIn(among)]
+}
+
+func leadingIn(list []candidate) (n int) {
+	for n = len(list); n > 1 && list[n-1].bystander; n-- {
 	}
-	return among
+	return n
 }

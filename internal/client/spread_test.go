@@ -44,11 +44,30 @@ func TestClientRestsFromSpreadingWhileMostKeysAreContended(t *testing.T) {
 			s.markContended(hot.RequestId, now)
 			s.suits(map[bool]*seampb.Txn{true: hot, false: cold}[i%3 < c.hotOfThree], now)
 		}
-		if rests := int64(now) < s.restsUntil.Load(); rests != c.rests {
+		if rests := s.restsUntil.Load() != 0; rests != c.rests {
 			t.Errorf("%+v: it rests: %t", c, rests)
 		}
 		if s.heed(now + spreadRest); !s.suits(cold, now+spreadRest) {
 			t.Errorf("%+v: it rests for ever", c)
 		}
+	}
+}
+
+func TestRestFromSpreadingIsShortUnlessItsCauseLasts(t *testing.T) {
+	var s spreading
+	hot, now := &seampb.Txn{RequestId: []byte("hot")}, time.Minute
+	for i, want := range []time.Duration{time.Second, 4 * time.Second, 16 * time.Second, spreadRest, spreadRest, time.Second} {
+		if i == 5 {
+			now += time.Minute
+		}
+		for ; int64(now) >= s.restsUntil.Load(); now += 100 * time.Microsecond {
+			s.heed(now)
+			s.markContended(hot.RequestId, now)
+			s.suits(hot, now)
+		}
+		if rest := (time.Duration(s.restsUntil.Load()) - now).Round(time.Second); rest != want {
+			t.Errorf("rest %d lasts %v", i, rest)
+		}
+		now = time.Duration(s.restsUntil.Load())
 	}
 }
