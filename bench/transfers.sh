@@ -122,9 +122,10 @@ for rate in ${rates//,/ }; do
 		echo "$system $* ops/s=$(field ops_per_s) cpu/op=$(awk "BEGIN { printf \"%.1f\", $spent * 1e4 / $seconds / $(field ops_per_s) }")us"
 		continue
 	fi
+	p99_of() { grep -o "\"$1\":{[^}]*" "$dir/report" | sed -n 's/.*"p99_ms":\([0-9.]*\).*/\1/p'; }
 	[[ $(field wrong_answers) == 0 && $(field audits) != 0 ]] || { echo "$system at $rate is VOID: ${last:-}" >&2 && exit 1; }
-	printf '%s %s offered=%s paid/s=%.0f p50=%.1fms p99=%.1fms p99.9=%.1fms max=%.0fms declined=%s errors=%s cpu/transfer=%.0fus\n' "$system" "$*" "$rate" \
-		"$(field ops_per_s)" "$(field p50_ms)" "$(field p99_ms)" "$(field p999_ms)" "$(field max_ms)" "$(field declined)" "$(field errors)" \
+	printf '%s %s offered=%s paid/s=%.0f p50=%.1fms p99=%.1fms p99.9=%.1fms max=%.0fms read-p99=%.0fms decline-p99=%.0fms declined=%s errors=%s cpu/transfer=%.0fus\n' "$system" "$*" "$rate" \
+		"$(field ops_per_s)" "$(field p50_ms)" "$(field p99_ms)" "$(field p999_ms)" "$(field max_ms)" "$(p99_of read)" "$(p99_of decline)" "$(field declined)" "$(field errors)" \
 		"$(awk "BEGIN { print $spent * 1e4 / $seconds / $(field ops_per_s) }")"
 	[[ $system != seam ]] || stop # PostgreSQL's driver drops the last run's data itself
 done
