@@ -115,9 +115,9 @@ type callState struct {
 	// coordinator is where a transaction was last sent. forwarded is set if it is another client's, and redated once it has been called too old.
 	coordinator        *node
 	forwarded, redated bool
-	// contended is set once it has been sent back for such a key, and atKeeper if the attempt goes to the node of one.
-	contended, atKeeper bool
-	counted             *node
+	// contended is set once it has been sent back for such a key.
+	contended bool
+	counted   *node
 	// sentBack counts the times that a coordinator has had it wait for a range.
 	sentBack int
 

@@ -2,11 +2,8 @@ package client
 
 import (
 	"hash/maphash"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -24,8 +21,6 @@ const (
 	spreadSample, crowdedFor, spreadRest = 512, time.Second, time.Minute
 	// A transaction of more parts is a batch of its own.
 	mostPartsSpread = 64
-	// Among fewer nodes than keepersFrom, all the contended keys are no more than the first's share.
-	keepersFrom = 5
 )
 
 type spreading struct {
@@ -71,26 +66,24 @@ func (s *spreading) markContended(key []byte, now time.Duration) {
 }
 
 // suits reports whether a transaction may go to any node. Those with spans do best together, where they can share their locks.
-// If only contended keys are against it, it returns the first.
-func (s *spreading) suits(t *seampb.Txn, now time.Duration) (ok bool, contended []byte) {
+func (s *spreading) suits(t *seampb.Txn, now time.Duration) bool {
 	if int64(now) >= s.until.Load() || int64(now) < s.restsUntil.Load() {
-		return false, nil
+		return false
 	}
-	marks, parts := s.marks.Load(), 0
+	marks, parts, marked := s.marks.Load(), 0, false
 	for part := range t.Parts {
 		if parts++; part.End != nil || parts > mostPartsSpread {
-			return false, nil
-		} else if contended == nil && marks != nil && int64(now) < marks.of(part.Key).Load() {
-			contended = part.Key
+			return false
 		}
+		marked = marked || marks != nil && int64(now) < marks.of(part.Key).Load()
 	}
-	if contended != nil {
+	if marked {
 		s.marked.Add(1)
 	}
 	if s.sampled.Add(1)%spreadSample == 0 {
 		s.endSample(now)
 	}
-	return contended == nil, contended
+	return !marked
 }
 
 func (s *spreading) endSample(now time.Duration) {
@@ -110,13 +103,11 @@ func (s *spreading) endSample(now time.Duration) {
 	}
 }
 
-// spreadTo returns a node for a transaction, or nil if it should go to the first. It is either any node, or the keeper of a contended key.
-func (k *call) spreadTo() (_ *node, keeper bool) {
+// spreadTo returns any node for a transaction, or nil if it should go to the first.
+func (k *call) spreadTo() *node {
 	cs := &k.c.candidates
-	if k.forwarded || k.turn > 0 {
-		return nil, false
-	} else if ok, contended := cs.spreading.suits(k.req.Txn.Txn, k.sent); !ok || k.contended {
-		return cs.keeperOf(contended, k.sent), true
+	if k.forwarded || k.contended || k.turn > 0 || !cs.spreading.suits(k.req.Txn.Txn, k.sent) {
+		return nil
 	}
 	// The better of two draws spares a node that is behind, as the first may be with the contended keys.
 	const draws = 4
@@ -131,26 +122,7 @@ func (k *call) spreadTo() (_ *node, keeper bool) {
 			best = n
 		}
 	}
-	return best, false
-}
-
-// keeperOf returns the node to which all clients send the transactions on a contended key, or nil for the first. A node that leaves
-// the list takes only its own keys with it. If most transactions have such a key then many have two, whose keepers would take turns.
-func (cs *candidates) keeperOf(key []byte, now time.Duration) (keeper *node) {
-	among := cs.leading()
-	if key == nil || len(among) < keepersFrom || cs.spreading.crowdedSince.Load() != 0 {
-		return nil
-	}
-	var best uint64
-	hash := xxhash.Sum64(key)
-	for _, c := range among {
-		var draw rand.PCG
-		draw.Seed(hash, c.store)
-		if score := draw.Uint64(); score >= best && c.node.mayCoordinate(now) {
-			keeper, best = c.node, score
-		}
-	}
-	return keeper
+	return best
 }
 
 // countAt counts a transaction as under way at a node, and no longer at the last. The node may be nil.

@@ -98,12 +98,12 @@ var errNoCoordinator = &seampb.Error{}
 
 // pickCoordinator is pick for a transaction. One that a node has left unanswered goes to the next.
 func (k *call) pickCoordinator() (*node, *seampb.Error) {
-	if k.coordinator, k.req.Txn.Spread, k.atKeeper = k.besideRange(), false, false; k.coordinator != nil {
+	if k.coordinator, k.req.Txn.Spread = k.besideRange(), false; k.coordinator != nil {
 		return k.coordinator, nil
 	} else if k.coordinator = k.c.candidates.choose(k.sent, k.turn); k.coordinator == nil {
 		return nil, k.c.finder.stranded(errNoCoordinator)
-	} else if n, keeper := k.spreadTo(); n != nil {
-		k.coordinator, k.req.Txn.Spread, k.atKeeper = n, !keeper, keeper
+	} else if n := k.spreadTo(); n != nil {
+		k.coordinator, k.req.Txn.Spread = n, true
 	}
 	return k.coordinator, nil
 }
@@ -112,7 +112,7 @@ func (k *call) pickCoordinator() (*node, *seampb.Error) {
 func (k *call) prepareTxn() {
 	k.countAt(k.coordinator)
 	req, left := k.req.Txn, k.deadline()-k.sent
-	req.Here, req.Txn.Age = req.Spread || k.atKeeper || k.turn > 0 || k.scout || k.c.config.Local != nil, int64(k.sent-k.asked)
+	req.Here, req.Txn.Age = req.Spread || k.turn > 0 || k.scout || k.c.config.Local != nil, int64(k.sent-k.asked)
 	if k.forwarded {
 		return
 	}

@@ -242,7 +242,7 @@ func (s *session) ready(t *Transaction) bool {
 	case busy != nil && fenced == nil && s.awaitsTurn(t, busy):
 	case busy != nil && t.yieldsFor(busy):
 		s.sendBack(t, busy)
-	case busy != nil && s.outranked && t.sharing == 0: // two sessions that both have thousands waiting for the same keys get little done
+	case busy != nil && s.outranked && !busy.queues: // two sessions that both have thousands waiting for the same keys get little done
 		t.fail(errOutranked)
 	case fenced != nil:
 		s.narrow(t, fenced, false)
