@@ -214,6 +214,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [final-figures](runs/final-figures.md) | Which runs are behind the guide to performance? |
 | [beside-0.3](runs/beside-0.3.md) | How does this release compare with 0.3, and what does a lost or restarted node cost it? |
 | [transfer-stages](runs/transfer-stages.md) | Where does the time of a transfer go, and what shortened it? |
+| [transfers-on-many-machines](runs/transfers-on-many-machines.md) | Why did eighteen machines carry no more transfers than three? |
 | [six-minutes-with-runs](runs/six-minutes-with-runs.md) | Where do the room and the engine's time go in six minutes at full size? |
 | [one-sync-and-value-files](runs/one-sync-and-value-files.md) | What did the main job and transfers measure with one sync and value files? |
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
