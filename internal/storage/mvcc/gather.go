@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -249,12 +250,13 @@ func (g *gathering) chosenDead() (dead int64) {
 
 // emptyChosen goes on for as long as it takes nothing that compactions need. The next Reclaim does the rest.
 func (g *gathering) emptyChosen(ctx context.Context) error {
+	var moves buffer.Changes
 	for len(g.chosen) > 0 && (g.chosen[0].live == 0 || g.mayCopy()) {
 		if g.round = g.roomFor(g.chosen, g.round); g.round == 0 {
 			g.e.space.ballast.needed.Store(true)
 			return nil
 		}
-		if err := g.emptyPiece(ctx); err != nil {
+		if err := g.emptyPiece(ctx, &moves); err != nil {
 			if g.round = 0; pebble.IsCorruptionError(err) {
 				g.spared.Add(g.chosenDead())
 				g.chosen = nil
@@ -362,8 +364,9 @@ func (g *gathering) tally(ctx context.Context) (files []*usage, err error) {
 }
 
 // emptyPiece moves the next live values of the round's files, and retires those that it has passed the last of.
-func (g *gathering) emptyPiece(ctx context.Context) (err error) {
-	p := &piece{e: g.e, copies: g.e.values.NewWriter()}
+func (g *gathering) emptyPiece(ctx context.Context, scratch *buffer.Changes) (err error) {
+	scratch.Reset(math.MaxInt)
+	p := &piece{e: g.e, copies: g.e.values.NewWriter(), moves: scratch}
 	defer p.discard()
 	byNumber, first, last := map[uint32]*usage{}, g.chosen[0].first, g.chosen[0].last
 	for _, f := range g.chosen[:g.round] {
@@ -401,7 +404,7 @@ type piece struct {
 	// copies is nil once the tables may point to them.
 	copies *valuefile.Writer
 	// Each of moves has a stored key, and its pointer before and after.
-	moves buffer.Changes
+	moves *buffer.Changes
 	// ingests is how many there had been before the old pointers were last read.
 	ingests uint64
 	emptied []valuefile.Info

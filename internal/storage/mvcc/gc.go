@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
 
 	"github.com/seamkv/seam/internal/storage/buffer"
 	"github.com/seamkv/seam/internal/storage/pointread"
@@ -55,7 +56,11 @@ type Garbage struct {
 	apartFrom int
 	// deleted is set if it has the last value of a key.
 	deleted bool
+	// collected lets its memory be used again.
+	collected bool
 }
+
+var garbages = sync.Pool{New: func() any { return new(Garbage) }}
 
 // Len returns the number of entries to delete.
 func (g *Garbage) Len() int { return len(g.changes.List) }
@@ -88,6 +93,7 @@ type gcPass struct {
 	next  []byte // the stored key to go on from
 	done  bool
 	tally Tally
+	found *Garbage // by the last step
 	// lastToGo is the latest GC threshold at which an entry that is left will be garbage.
 	lastToGo int64
 	deletes  tombstoneWalk
@@ -103,13 +109,18 @@ type gcPass struct {
 }
 
 // FindGarbage takes the next step of a pass over the view, and returns the versions
-// that no read at or after the GC threshold can see, and the expired records. The
-// steps must be collected in order, but the pass may be dropped after any.
+// that no read at or after the GC threshold can see, and the expired records. The steps must
+// be collected in order, but the pass may be dropped after any. What has been collected is valid only until the next step.
 func (v *View) FindGarbage(opts GCOptions) (garbage *Garbage, done bool, err error) {
 	v.using.Lock()
 	defer v.using.Unlock()
-	s, g := &v.gc, &Garbage{apartFrom: v.e.opts.ApartFrom}
-	if s.done {
+	s := &v.gc
+	if s.found == nil || !s.found.collected {
+		s.found = garbages.Get().(*Garbage)
+	}
+	g := s.found
+	g.changes.Reset(maxIdleBatch)
+	if *g = (Garbage{changes: g.changes, apartFrom: v.e.opts.ApartFrom}); s.done {
 		return g, true, nil
 	}
 	g.extent.lower, g.extent.upper, s.deletes.set = v.lower, v.upper, v.tombstones
@@ -240,7 +251,7 @@ func Earliest(a, b int64) int64 {
 //
 // The track is the one that has written the span, if any has. The deletions must not outlive the record that allows them.
 func (e *Engine) Collect(g *Garbage, t *Track) error {
-	if g.Len() == 0 {
+	if g.collected = true; g.Len() == 0 {
 		return nil
 	}
 	var sections []section

@@ -93,7 +93,10 @@ func (v *View) Close() {
 		_ = v.it.Close() // the call that met an error has returned it
 		v.it = nil
 	}
-	v.closeMerge()
+	if v.closeMerge(); v.gc.found != nil && v.gc.found.collected {
+		garbages.Put(v.gc.found)
+		v.gc.found = nil
+	}
 }
 
 func (v *View) closeMerge() {

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/storage/pagecache"
@@ -106,14 +104,10 @@ func readOnce(f vfs.File, p []byte, offset int64) error {
 
 // tableCursor is on one entry of a table, which may be a deletion.
 type tableCursor struct {
-	key, value []byte
-	deletion   bool
-
+	rows
 	at      indexCursor
 	inBlock bool // it has read the block that at is on
 	blockBuffer
-	decoder colblk.DataBlockDecoder
-	entries colblk.DataBlockIter
 }
 
 // seekInBlock reads the block that the cursor's index is on, and moves to its first entry at
@@ -123,22 +117,10 @@ func (c *tableCursor) seekInBlock(s *Tables, t *table, key []byte) (bool, error)
 	if err != nil {
 		return false, err
 	}
-	c.decoder.Init(s.schema, data)
-	c.entries.InitOnce(s.schema, s.config.Options.Comparer, nil)
-	if err := c.entries.Init(&c.decoder, block.NoTransforms); err != nil {
-		return false, err
+	if c.init(s.schema, data); key == nil {
+		return c.nextRow(), nil
 	}
-	if key == nil {
-		return c.entries.First() != nil && c.take(), nil
-	}
-	return c.entries.SeekGE(key, 0) != nil && c.take(), nil
-}
-
-func (c *tableCursor) take() bool {
-	kv := c.entries.KV()
-	c.key, c.value = kv.K.UserKey, kv.InPlaceValue()
-	c.deletion = kv.Kind() != pebble.InternalKeyKindSet && kv.Kind() != pebble.InternalKeyKindSetWithDelete
-	return true
+	return c.seekRow(key), nil
 }
 
 // seekPrefix moves to the table's first entry at or after a key, and reports whether that
@@ -166,7 +148,7 @@ func (c *tableCursor) seek(s *Tables, t *table, key []byte) (ok bool, err error)
 		key = t.first
 	}
 	if c.inBlock && bytes.Compare(key, c.at.separator) <= 0 {
-		ok = c.entries.SeekGE(key, 0) != nil && c.take()
+		ok = c.seekRow(key)
 	} else if c.streak = 0; c.at.seek(&t.file.index, key) {
 		ok, err = c.seekInBlock(s, t, key)
 	} else {
@@ -181,7 +163,7 @@ func (c *tableCursor) seek(s *Tables, t *table, key []byte) (ok bool, err error)
 
 // next moves on by one entry. It may stop early if that would be at or after upper.
 func (c *tableCursor) next(s *Tables, t *table, upper []byte) (ok bool, err error) {
-	if ok = c.entries.Next() != nil && c.take(); !ok && bytes.Compare(c.at.separator, upper) < 0 {
+	if ok = c.nextRow(); !ok && bytes.Compare(c.at.separator, upper) < 0 {
 		ok, err = c.nextBlock(s, t)
 	}
 	return ok && !(t.partial && t.endsBefore(c.key)), err

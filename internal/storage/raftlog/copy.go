@@ -101,11 +101,12 @@ func (s *segment) label(sectors []byte, offset int64, l label) {
 }
 
 // clearShelves readies a spare, whose name must be durable: under its last name these were frames.
-func (s *segment) clearShelves() error {
+func (s *segment) clearShelves(scratch *[]byte) error {
 	if s.base() == 0 {
 		return nil
 	}
-	front := make([]byte, s.base())
+	front := append((*scratch)[:0], make([]byte, s.base())...)
+	*scratch = front
 	header{version: shelvedVersion}.put(front, s.number)
 	s.label(front[pageBytes:], pageBytes, label{})
 	for at := int64(0); at < s.base(); at += fillBytes {

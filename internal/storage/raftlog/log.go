@@ -133,6 +133,7 @@ type Log struct {
 	maintainMu sync.Mutex
 	nextNumber uint64
 	demand     demand
+	shelves    []byte // scratch
 }
 
 func newLog(fs vfs.FS, dir string, opts Options) *Log {

@@ -189,7 +189,7 @@ func (l *Log) offer(err error, segments ...*segment) error {
 		err = l.dir.Sync()
 	}
 	for i := 0; err == nil && i < len(segments); i++ {
-		err = segments[i].clearShelves()
+		err = segments[i].clearShelves(&l.shelves)
 	}
 	if err != nil {
 		for _, s := range segments {
