@@ -23,13 +23,6 @@ import (
 // Add locks may overlap for ever. So a get or a write claims such a key at once. A get only keeps further locks from joining those that it has.
 
 const (
-	// grace is how long a scan waits before it claims its keys. Most locks are gone by then.
-	grace     = 10 * time.Millisecond
-	maxClaims = 32
-	// maxKeyClaims is the same for keys that have add locks.
-	maxKeyClaims = 64
-	// A lock's life counts up to longestLife, and is forgotten in lifeFade times as long.
-	longestLife, lifeFade = 2 * time.Second, 4
 	// maxListed is the most locks in one response.
 	maxListed = 1024
 	// A listing is made on the worker. After one of more than cheapListing bytes, the next
@@ -139,75 +132,6 @@ func (q *Queue) admitRiders(step *seampb.SessionStep) {
 	for _, c := range riders {
 		c.rides = true
 		q.Handle(c)
-	}
-}
-
-// claimed returns the spans that parked calls have claimed. Behind a lock that is
-// overdue a call may wait for as long as a home is away, so it then leaves its keys to those that can get through.
-func (q *Queue) claimed() (list []byte) {
-	claims, waited := 0, q.host.Now()-q.commits.hold(grace)
-	for _, c := range q.parked {
-		var e steps.Extent
-		switch read := c.Request.Read; {
-		case c.waiting == nil || claims == maxClaims:
-			continue
-		case read == nil:
-			e = eval.ExtentOf(c.Request.Write)
-		case read.Mode == seampb.Read_CURRENT && !read.Snapshot && c.since <= waited:
-			e = extentOf(read)
-		}
-		if !e.IsSpan() {
-			continue
-		}
-		if lock := q.machine.Data.Locks.Earliest(e); lock == nil || !q.isOverdue(lock) {
-			list, claims = steps.AppendLock(list, steps.Lock{Extent: e}), claims+1
-		}
-	}
-	return list
-}
-
-// keysClaimed appends the keys with add locks that parked gets and writes wait for, unless one of those is overdue.
-func (q *Queue) keysClaimed(list []byte) []byte {
-	var claims []steps.Lock
-	for _, c := range q.parked {
-		e, keepsOut := steps.Extent{}, steps.Joined
-		switch read := c.Request.Read; {
-		case c.waiting == nil || len(claims) == maxKeyClaims:
-			continue
-		case read == nil && !c.Request.Write.AsksAboutEffect(): // any session might take the gap before it
-			e, keepsOut = eval.ExtentOf(c.Request.Write), steps.Rival
-		case read != nil && read.Mode == seampb.Read_CURRENT && !read.Snapshot:
-			e = extentOf(read)
-		}
-		if e.Key == nil || e.IsSpan() || slices.ContainsFunc(claims, func(l steps.Lock) bool { return l.Flags == keepsOut && l.Meets(e) }) {
-			continue
-		}
-		if lock := q.machine.Data.Locks.Earliest(e); lock != nil && lock.FlagsOf(e.Key)&steps.Adds != 0 && !q.isOverdue(lock) {
-			claims = append(claims, steps.Lock{Extent: e, Flags: keepsOut})
-			list = steps.AppendLock(list, claims[len(claims)-1])
-		}
-	}
-	return list
-}
-
-// isOverdue reports whether a lock's home may be away. Between regions, or under overload, every lock outlasts the
-// sweeper's patience. If that were enough, each claim would lapse before the locks that it waits for had gone.
-func (q *Queue) isOverdue(lock *locks.Record) bool {
-	now := q.host.Now()
-	return now >= lock.At+max(q.leading.sweeper.patience(), 2*q.leading.lockLife.at(now))
-}
-
-// lockLife is about how long the slower of a range's locks have lately been held.
-type lockLife struct{ longest, notedAt time.Duration }
-
-func (l lockLife) at(now time.Duration) time.Duration { return l.longest - (now-l.notedAt)/lifeFade }
-
-// noteUnlock goes by the first of a step's parts.
-func (q *Queue) noteUnlock(parts []byte) {
-	for p := range steps.Parts(parts) {
-		now, held := q.host.Now(), min(time.Duration(q.env.Peers.Now()-p.Grant), longestLife)
-		q.leading.lockLife = lockLife{max(held, q.leading.lockLife.at(now)), now}
-		return
 	}
 }
 

@@ -56,7 +56,7 @@ func (q *Queue) addsPileUp() bool {
 		return false
 	}
 	lock := table.Earliest(steps.Everything)
-	return lock != nil && q.isOverdue(lock)
+	return lock != nil && q.leading.waits.isOverdue(lock)
 }
 
 func (q *Queue) locksTakeOneIn(parts int64) bool {

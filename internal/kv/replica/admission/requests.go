@@ -105,6 +105,7 @@ func (q *Queue) Elected(c *controller.Controller) {
 		scans:      scanFences{surroundings: r, fences: fences{savedFrom: q.host.Now()}},
 		sweeper:    sweeper{surroundings: r, shared: q.shared},
 	}
+	q.leading.waits = lockWaits{surroundings: r, sweeper: &q.leading.sweeper}
 }
 
 // Handle takes a write, a range operation, or a read that Read told to wait.
@@ -335,10 +336,10 @@ const whyDisputed = "its replicas hold different data, and nothing shows which i
 // leadership is what a replica has only while it leads, for one term.
 type leadership struct {
 	*controller.Controller
-	scans    scanFences
-	sweeper  sweeper
-	rivals   rivals
-	lockLife lockLife
+	scans   scanFences
+	sweeper sweeper
+	rivals  rivals
+	waits   lockWaits
 	// large allows for the writes in the entries up to examinedThrough.
 	large           map[string]largeWrite
 	examinedThrough uint64

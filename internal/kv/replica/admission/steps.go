@@ -66,7 +66,7 @@ type refusals struct {
 func (q *Queue) refusals(fenced bool) refusals {
 	r := refusals{fenced: fenceAll}
 	if !fenced {
-		r.fenced, r.rivals = q.keysClaimed(q.claimed()), q.withoutStranded(q.leading.rivals.expire(q.host.Now()))
+		r.fenced, r.rivals = q.leading.waits.claimedKeys(q.parked, q.leading.waits.claimedSpans(q.parked)), q.withoutStranded(q.leading.rivals.expire(q.host.Now()))
 		if q.addsPileUp() {
 			r.fenced = steps.AppendLock(r.fenced, steps.Lock{Extent: steps.Everything, Flags: steps.Joined})
 		}
@@ -86,15 +86,13 @@ func (q *Queue) refusals(fenced bool) refusals {
 func (q *Queue) withoutStranded(all rivals) rivals {
 	stranded := func(r rival) bool {
 		lock := q.machine.Data.Locks.Earliest(r.Extent)
-		return lock != nil && q.isOverdue(lock) && lock.FlagsOf(r.Key)&steps.Adds != 0
+		return lock != nil && q.leading.waits.isOverdue(lock) && lock.FlagsOf(r.Key)&steps.Adds != 0
 	}
-	if len(all) == 0 || !slices.ContainsFunc(q.machine.Data.Locks.Records(), q.isOverdueLock) {
+	if len(all) == 0 || !slices.ContainsFunc(q.machine.Data.Locks.Records(), q.leading.waits.isOverdueLock) {
 		return all
 	}
 	return slices.DeleteFunc(slices.Clone(all), stranded)
 }
-
-func (q *Queue) isOverdueLock(r *locks.Record) bool { return r.Kind() == locks.Held && q.isOverdue(r) }
 
 // onto returns what a step puts in the log. The request stays as it is, since it may be proposed again.
 func (r refusals) onto(w *seampb.Write) *seampb.Write {
@@ -147,7 +145,7 @@ func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
 		q.leading.rivals.note(w.Step, response.Step, q.host.Now()+2*q.commits.hold(grace))
 	}
 	if w.Step.Unlocks() && q.leading != nil {
-		q.noteUnlock(w.Step.Parts)
+		q.leading.waits.noteUnlock(w.Step.Parts)
 	}
 	if len(w.Step.Parts) > 0 && q.raft.Replicator().Ration() != 0 {
 		response.Step.Pause = int64(max(q.rate.nextRation()-q.host.Now(), 0))
