@@ -54,7 +54,7 @@ type Config struct {
 	// Zone makes follower reads prefer the replicas in that zone.
 	//
 	// That spares them the way to another zone. It is off by default, as a client cannot tell where it runs. Set it if
-	// the nodes have zones. No gain was measured, and no journal entry discusses it.
+	// the nodes have zones.
 	Zone string
 	// Timeout is how long a request is retried if its context has no deadline.
 	// The default is 15 seconds. The requests of one scan or batch of reads share it, and [Client.Pages] has it anew for each page.
