@@ -26,6 +26,7 @@ An assertion is always on only if it costs a comparison and rests on the process
 | R5: a view that does not wait for readers takes away no data, key or history. | `Gate.Permit` | no |
 | R1: a write is later than the closed timestamp, which never falls. | `eval.Write`, and the gate | no |
 | R19: each quorum is a majority that counts in full, or is wide. It is worked out anew from the descriptor and the log, so a stale cache of the members shows too. | `assertSafe` | no |
+| R6, R10, R12 and R20: what one entry may do to a range's ID, bounds, generation and members. | `rangestate.State.Apply` | no |
 | No term or vote is taken back. | `promise` | no |
 | A released arena is filled with 0xdb, and must still be so when it is next taken. | package arena | no |
 

@@ -57,3 +57,45 @@ The tests of known bugs cannot fail, so they left CI. `go vet` and `staticcheck`
 
 The recorded times, some of which were still guesses, came to about 10,600 seconds of one slot. That is 22 minutes on eight slots, after the compiling. Half of it is storms, and those that have two slots are most of that.
 No single test is near the critical path: the longest are the two storms of three minutes, which start first. So no test was rewritten to run its cases side by side.
+
+## Simulations in the time that storms leave
+
+By 0.4 a run took 1,642 s on 32 quiet cores. A model of the queue, fed with each test's recorded time, gave 1,478 s for the jobs, which leaves 164 s for compiling.
+The slots were full throughout and the tail was short, so only holding fewer slots could help. By the model they were held for 11,800 s:
+
+| jobs | seconds of one slot | cores that one job keeps busy |
+| --- | --- | --- |
+| storms under the race detector, on two slots | about 2,900 | 0.5 to 3.4 |
+| the other storms, and the client's tests of capacity | about 3,500 | 0.3 to 2.7 |
+| simulations, models and the engine's searches | about 2,400 | 1.7 to 3.7 |
+| tests of real nodes that mostly wait, on half a slot | about 1,500 | 0.2 to 1.4 |
+| earlier releases, archives, containers and clients | about 1,200 | not measured |
+
+| change | what it gains | how that is known |
+| --- | --- | --- |
+| Jobs with no deadline hold no slot. Three run beside the others under `SCHED_IDLE`. | 235 s | the model, with those jobs taken to be 30% slower |
+| Twenty of the 29 scenarios get one slot under the race detector. | about 100 s | the model |
+| Eight of the engine's searches of faults count as having no deadline. | about 35 s | their recorded times |
+| The compiled programs list their tests side by side. Each one under the race detector sleeps for a second as it ends, and they were asked in turn. | up to 100 s | a second for each program |
+| Earlier releases are built with `-trimpath`. Each test unpacks one in a new folder, so Go's cache never had it. | about 25 s | an estimate |
+| The two linters' targets run side by side. | not measured | |
+| Long jobs of half a slot start early. | nothing today | the model; it keeps the longest test of `node` from becoming the tail |
+
+The earlier answer to "may simulations fill the cores?" was no, for want of evidence. All 29 scenarios have now passed under the race detector on one slot, on a machine whose other
+cores were busy, while compilers and simulations ran at the idle priority on the same four cores. That is harder than what they meet in CI. These are their figures from that run:
+
+| scenarios | cores kept busy | what they get |
+| --- | --- | --- |
+| 18, from `dead-coordinators` to `snapshot` | 0.5 to 1.9 | one slot |
+| `backup` and `backup-places` | 2.8 and 3.4 | one slot: they need not serve any amount, and took 133 and 243 s against 140 and 209 to 232 on two. Both passed again. |
+| `load`, `append-only`, `etcd-watch`, `merge-pause`, `archive`, `cards`, `expiry`, `elastic` and `five` | 2.4 to 3.3 | two slots, as before, and so does any new scenario |
+
+The guess was that those storms mostly sleep. Under the race detector a third of them nearly fill a slot.
+
+| not done | why |
+| --- | --- |
+| Running the linters beside the tests | They write and remove `bin/generated`, and several tests walk the tree. |
+| No second's sleep at the end of each `seam` command under the race detector | It would shorten the storms that run such commands, and so what they play. |
+| Two quick storms on one slot, or four jobs of real nodes | These are [the tests that have failed in a crowd](../bugs/bug-tests-on-a-crowded-machine.md). |
+
+A filler gets no time on a machine that something else keeps busy, so its limit is 45 minutes. It is then late, and does not fail.

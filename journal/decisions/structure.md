@@ -58,6 +58,33 @@ At 0ef29376 the folders showed layers and hid subjects. A transfer lay in `node/
 Only one constant stood in the way of strict layers: the coordinator used `peers.Margin`, which is now `seampb.ClockMargin`. All 200 traces were equal,
 since no message or stored name changed. The generators of old folders keep the old paths, because they are compiled in their own release.
 
+## No type has over 100 methods
+
+By 0.4 eight types had passed that mark, though only `Client` was known to. The architecture test now holds the product to it.
+Each cut gave some of a type's state a type of its own, with the methods that use it. The traces were equal on 100 seeds for the first three of the core, and on 40 for the rest.
+
+| type | methods before | after | what was cut from it |
+| --- | --- | --- | --- |
+| `client.Client` | 122 | 93 | the `clock`, the `finder` of routes, the choice among `candidates`, the cluster's `identity`, and dialing |
+| `mvcc.Engine` | 119 | 96 | `gathering`, `packs` and `receipts` |
+| `controller.Controller` | 107 | 85 | the `checker` of replicas |
+| `coordinator.session` | 104 | 97 | the `ticketDesk` |
+| `store.Store` | 104 | 99 | the `Ending`, which a salvage speaks to |
+| `membership.Membership` | 101 | 94 | the `newsroom` |
+| `admission.Queue` | 98 | 93 | `lockWaits` |
+
+Most of those parts keep a pointer to the whole, so they are not yet separable. `Store` and `session` will need another cut soon.
+
+Two harnesses are excepted by name: a storm's `run`, with 158 methods, and the simulator's `Cluster`, with 132. Their steps were turned into functions that took
+the same receiver (`60d46b46`, `caff1afc`). That lowered the count, cut nothing and read worse, so it was reverted (`cf8eac6e`).
+
+Two packages were split off. `kv/store/remains` reads a stopped store for a salvage. `node/repair` has what a node knows and decides about a store that has failed.
+Opening the remains stayed in `store`, since it reads the store's identity and lays out its folder. The loops that ask the ranges and reopen the store stayed in `node`,
+since a package of their own would have needed most of `Node` as an interface.
+
+A search for repeated runs of six lines in the written product code found only lists of imports, tables of fields and decoders of different messages.
+`deadcode` found no function that neither the program, the public client nor a test reaches.
+
 ## What fell short
 
 - The aim for `Replica` was 60 methods. `raftgroup.Group` is now the largest type, and there are more methods in all than before.
