@@ -46,3 +46,6 @@ The same goes for a rival whose name shows nothing: a damaged full backup that i
 
 **The tests** are `TestManifestOfARaceDoesNotVouchForItsRival`, `TestNoNumberOfFailedRoundsVouchesForARival`, `TestManifestThatCannotBeReadStillShowsARace` and, on real nodes, `TestRestoreAsksAboutARivalThatCannotBeRead`.
 The mutants are `race-vouches-for-an-archived-rival`, `new-job-forgets-a-race`, `round-under-way-vouches-for-a-rival`, `archiving-settles-a-race` and `manifest-accepts-what-it-never-saw`.
+
+**Under faults.** At 4571126a, on four shared cores, the scenarios `standby` (seed 573045407) and `backup-partial` (603845520) passed, and so did the small `backup` (224721557) and `backup-places` (875414197), and 40 of the simulator's seeds with backups.
+They show that no sound place was taken for a fork. None of them has two copies race, and no race was played against S3 on real nodes.

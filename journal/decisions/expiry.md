@@ -60,4 +60,5 @@ A timestamp would not do for the ID, since a mark from before the drop can have 
 **The checks.** [The model](../../internal/testing/model/ages/doc.go) has 412,000 states, and 942,000 where no store stays up for the key's life. Each of its six guards is needed. A first version had both at once, and 12 million.
 The simulator keeps the marks with the store's own code and holds each verdict to the true time, but does not run the sweeper's transaction. The scenario `expiry` does, on real nodes. `TestOneWrongClockDelaysNoExpiry` bounds the other side, in simulated time: beside a clock that is a month off either way, every node calls a key of two minutes due within 10.1 s more.
 At full size it restarts all three twelve times, with a life of 10 s and one clock a year off. In one run 3,684 keys expired while no node had been up that long, and the youngest was 15 s old.
+Once expiries had IDs it passed again at 4571126a (seed 546678167), with 2,848 keys of which the youngest was 17 s old. A first run of that seed was cut off by a time limit from outside, before its checks.
 With the marks left out of the sweeper's test, it failed: a key went within 5.4 s of its put. That run had a second writer, which was not needed and is gone.
