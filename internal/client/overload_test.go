@@ -120,3 +120,41 @@ func TestRefusedBacklogIsRetriedAtAPace(t *testing.T) {
 		}
 	})
 }
+
+func TestTransactionsWaitUnsentOnceTheirNodeRefusesSome(t *testing.T) {
+	c := (&Client{lifetime: t.Context(), config: setup{Config: Config{Timeout: time.Hour}}}).joinParts()
+	var ws windows
+	if ws.room(txnKind) != fixWindow {
+		t.Fatalf("at first there is room for %d", ws.room(txnKind))
+	}
+	for range 2 {
+		ws.answered(txnKind, errHeld, 0)
+	}
+	if ws.room(txnKind) != minWindow {
+		t.Errorf("after refusals there is room for %d", ws.room(txnKind))
+	}
+	if ws.age(time.Second, time.Second); ws.room(txnKind) != fixWindow {
+		t.Errorf("a second later there is room for %d", ws.room(txnKind))
+	}
+
+	busy, w := new(node), &ws[txnKind]
+	for refusals := range 3 {
+		k := &call{callState: callState{c: c, ctx: t.Context(), refusals: refusals}}
+		k.req.Txn, k.coordinator = new(seampb.TxnRequest), busy
+		w.held = append(w.held, k)
+	}
+	if left := ws.age(time.Minute, 0); len(left) != 1 || left[0].refusals != 0 {
+		t.Fatalf("%d left, of which only one had not looked elsewhere yet", len(left))
+	}
+	oldest, newest := w.held[0], w.held[1]
+	for served, want := range map[float64]*call{0: newest, 1000: oldest} {
+		w.held, w.owed, w.served = []*call{oldest, newest}, fixWindow-1, served
+		if got := ws.release(); len(got) != 1 || got[0] != want {
+			t.Errorf("at %v answers a second, the wrong ones went", served)
+		}
+	}
+	w.held = []*call{oldest, newest}
+	if busy.unfitUntil.Store(int64(time.Hour)); len(ws.age(2*time.Minute, 0)) != 2 {
+		t.Error("some still wait for a node that cannot coordinate")
+	}
+}

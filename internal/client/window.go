@@ -25,6 +25,8 @@ const (
 	rateMemory = time.Second
 	// maxHold is how long a call is held back before it is refused for overload, if it has anything to gain by that.
 	maxHold = time.Second
+	// Transactions that are held go oldest first, if the node will have served them all within servedInTurn.
+	servedInTurn = 4 * time.Second
 	// Waiting calls are looked over after reviewEach for each of them, up to maxHold.
 	reviewEach = 20 * time.Microsecond
 )
@@ -37,6 +39,7 @@ const (
 	// finishKind is the steps of sessions, for which others wait.
 	finishKind
 	// txnKind is whole transactions. Their coordinator queues them, and knows which wait for something other than capacity.
+	// So their window is wide, unless it has lately refused one.
 	txnKind
 	currentKind
 	fixKind
@@ -74,7 +77,9 @@ type window struct {
 	// earned is the window beyond minWindow. Answers add to it, and it decays.
 	earned float64
 	// served counts the answers, and decays likewise.
-	served  float64
+	served float64
+	// refused counts the refusals for overload, and decays likewise.
+	refused float64
 	held    []*call
 	reviews reviews
 }
@@ -91,7 +96,7 @@ type windows [kinds]window
 
 func (ws *windows) room(kind uint64) int {
 	least := minWindow
-	if kind == fixKind || kind == finishKind || kind == txnKind {
+	if kind == fixKind || kind == finishKind || kind == txnKind && ws[kind].refused < 1 {
 		least = fixWindow
 	} else if ws.yields(kind) {
 		least = ws.yielding()
@@ -117,6 +122,7 @@ func (ws *windows) answered(tag uint64, failure *seampb.Error, roundTrip time.Du
 	kind, worth := tag%(1<<shareShift)%kinds, 2*roundTrip
 	w := &ws[kind]
 	if w.owed = max(w.owed-1, 0); failure.GetCode() == seampb.Error_OVERLOADED {
+		w.refused++
 		return
 	}
 	if w.served++; !ws.yields(kind) {
@@ -132,7 +138,14 @@ func (ws *windows) release() (calls []*call) {
 		if len(w.held) == 0 {
 			continue
 		}
-		rest := len(w.held) - min(max(ws.room(uint64(i)), 0), len(w.held))
+		n := min(max(ws.room(uint64(i)), 0), len(w.held))
+		if i == txnKind && float64(len(w.held)) < w.served*float64(servedInTurn/rateMemory) {
+			calls = append(calls, w.held[:n]...)
+			clear(w.held[:n])
+			w.held = w.held[n:]
+			continue
+		}
+		rest := len(w.held) - n
 		calls = append(calls, w.held[rest:]...)
 		clear(w.held[rest:])
 		w.held = w.held[:rest]
@@ -145,7 +158,7 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 	decay := math.Exp(-float64(passed) / float64(rateMemory))
 	for i := range ws {
 		w := &ws[i]
-		w.earned, w.served = w.earned*decay, w.served*decay
+		w.earned, w.served, w.refused = w.earned*decay, w.served*decay, w.refused*decay
 		for len(w.held) > 0 && w.held[0].heldTooLong(now) {
 			refused, w.held[0], w.held = append(refused, w.held[0]), nil, w.held[1:]
 		}
@@ -180,7 +193,9 @@ func (k *call) heldTooLong(now time.Duration) bool {
 		return true
 	case now-k.sent <= maxHold:
 		return false
-	case k.c.config.OverloadTimeout > 0, k.req.Txn != nil, k.target.addr != "", k.route == nil:
+	case k.req.Txn != nil && k.c.config.OverloadTimeout == 0: // another node may have room, or have taken over
+		return k.refusals == 0 || !k.coordinator.mayCoordinate(now)
+	case k.c.config.OverloadTimeout > 0, k.target.addr != "", k.route == nil:
 		return true
 	case k.target.leader:
 		return k.c.routes.Lookup(k.route.Range.Start) != k.route

@@ -11,4 +11,4 @@ With 60,000 transfers under way among 20,000 even accounts, on four crowded core
 
 **What is left.** The test was then run in pairs, with and without spreading, each on two crowded cores that the clients shared. At 60% of the capacity, spreading took 30 s to recover against 15, and in a second pair both took 5.
 So a node no longer asks for it while its rounds take over 0.2 s. In three pairs after that, both recovered within 15 s twice. Once, at two thirds of the capacity, neither had after 20 s, and the one that could spread was further behind.
-At the full capacity both carried next to nothing, since the clients' retries took the cores. That is no effect of add locks, and is not fixed.
+At the full capacity both carried next to nothing, since the clients' retries took the cores. That is no effect of add locks, and [a window](bug-retries-of-a-backlog.md#a-window-for-transactions) has since cured most of it.

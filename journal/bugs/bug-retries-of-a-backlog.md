@@ -23,9 +23,28 @@ With both changes it passed twice on four cores: its last failure came by 15 s, 
 **The cost.** A transaction that has been refused six times or more may sleep for seconds after there is room again, and may run out of time meanwhile.
 A node's own client gives up after 2 s of refusals, so its pauses are as they were.
 
-**Still open.** Retries take about a quarter of the time while a backlog lasts. A window that shrinks at each refusal would end that, but must not let one full range shut out the others.
+**Left open then.** Retries take about a quarter of the time while a backlog lasts. A window that shrinks at each refusal would end that, but must not let one full range shut out the others.
 
 The tests are in `internal/client/overload_test.go`, and the mutants are `steady-retries` and `each-seeks-a-coordinator`.
+
+## A window for transactions
+
+Nearer the peak the cluster still stayed down. The test's ledger ran on four crowded cores with a higher rate, and the stores again had 7% of the time. Each row is one run.
+
+| | offered a second | paid a second, 20 s to 35 s after the outage | failed in those 15 s |
+| --- | --- | --- | --- |
+| before | 18,900 | 2,800 | 204,000 |
+| the first pause is 1 s, and not 20 ms (a wrong guess, not kept) | 16,300 | 5,300 | 172,000 |
+| a narrow window | 14,400 | 14,800 | 0 |
+| the same, and oldest first | 19,000 | 16,800 | 89,000 |
+
+The first three offered nine tenths of the capacity that they had just measured. The pauses were not the cost: a timer and a goroutine for each waiting call were, and a window that let each client have 8,192 at the node.
+
+- **A node that has refused a transaction gets a window of 512,** plus what it answers in a quarter of a second, until about a second after the last refusal, or some seconds after a flood of them. A full range's refusals are quick, so they take little of that.
+- **A held transaction looks for another node once,** and then keeps its place for as long as its node can coordinate.
+- **They go oldest first,** if the node will have served them all in 4 s. Otherwise the newest go first, as for writes. Newest first would starve a closed loop's oldest calls, though all could be served.
+
+**Still open.** At 19,000 the backlog's own cost is more than the slack, so a fifth of the transfers went on failing. The mutant is `refused-transactions-keep-coming`.
 
 ## Plain calls
 
