@@ -195,6 +195,7 @@ type Controller struct {
 	merging     merging
 	checker     checker
 	vouching    vouching
+	home        homeWatch
 	// sources are what each store has said of its data's since the last snapshot.
 	sources map[uint64]*wire.Digest
 	// objector is the store that last refused a snapshot, since its own data differs, until there is a verdict.

@@ -17,7 +17,8 @@ import (
 func (ctl *Controller) takePolicy() bool {
 	desc := ctl.desc()
 	policy := ctl.env.PolicyFor(desc.Span(), ctl.since)
-	if policy != nil && len(desc.Start) == 0 && ctl.firstWantsFive() {
+	isHome := ctl.home.look(ctl.data().Locks, desc.Wanted() == placement.MostReplicas, ctl.clock.Now(), ctl.env.Settings().RangeMergeAfter)
+	if policy != nil && (len(desc.Start) == 0 || isHome) && ctl.firstWantsFive() {
 		policy.Replicas = placement.MostReplicas
 	}
 	if policy == nil || policy.EqualVT(desc.Policy()) || !ctl.state().MayTakePolicy() || len(ctl.cuts()) > 0 {
