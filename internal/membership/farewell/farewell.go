@@ -85,10 +85,10 @@ func oneIf(b bool) int {
 // domains are what may fail as a whole.
 var domains = []func(placement.Store) string{func(s placement.Store) string { return s.Zone }, func(s placement.Store) string { return s.Machine }}
 
-// spread returns tokens of which no zone or machine but the store's own has more than half, or nil.
-func spread(drawn []*Token, c *placement.Cluster, store uint64) []*Token {
+// spread returns one of some numbers of tokens, of which no zone or machine but the store's own has more than half, or nil.
+func spread(drawn []*Token, c *placement.Cluster, store uint64, numbers ...int) []*Token {
 	self, _ := c.Store(store)
-	for _, n := range []int{Keepers, Keepers + 1} {
+	for _, n := range numbers {
 		var chosen []*Token
 		for _, t := range drawn {
 			keeper, _ := c.Store(t.Keeper)
@@ -115,7 +115,7 @@ func countIn(tokens []*Token, c *placement.Cluster, of func(placement.Store) str
 
 // Enough reports whether there is no need to ask more Candidates.
 func Enough(drawn []*Token, c *placement.Cluster, store uint64) bool {
-	return spread(drawn, c, store) != nil
+	return spread(drawn, c, store, Keepers, Keepers+1) != nil
 }
 
 // stopped reports whether a store has lately stopped cleanly, or is about to.
@@ -128,12 +128,13 @@ func stopped(s placement.Store) bool { return s.Draining && s.Status != placemen
 // stopped cleanly may be the first of a whole cluster, whose last stores must keep their counters for the others to return.
 //
 // The same goes for keepers that are mostly in one zone, or on one machine, once a peer outside the store's own has stopped.
+// Two that are apart will do beside a fellow that has stopped: a restart needs either, and a reboot with both no longer needs that fellow.
 func Choose(drawn []*Token, c *placement.Cluster, store uint64, fellows []uint64) []*Token {
-	if tokens := spread(drawn, c, store); tokens != nil {
+	if tokens := spread(drawn, c, store, Keepers, Keepers+1); tokens != nil {
 		return tokens
 	}
 	self, _ := c.Store(store)
-	lost := false
+	lost, keepsCounter := false, false
 	for _, id := range c.IDs() {
 		s, _ := c.Store(id)
 		if id == store || s.Status == placement.Gone || slices.ContainsFunc(drawn, func(t *Token) bool { return t.Keeper == id }) {
@@ -146,12 +147,15 @@ func Choose(drawn []*Token, c *placement.Cluster, store uint64, fellows []uint64
 			}
 			return of(s) != of(self) && slices.ContainsFunc(drawn, mostly)
 		}
-		if stopped(s) && (len(drawn) < Keepers || slices.ContainsFunc(domains, elsewhere)) {
-			return nil
-		}
+		keepsCounter = keepsCounter || stopped(s) && (len(drawn) < Keepers || slices.ContainsFunc(domains, elsewhere))
 		lost = lost || slices.Contains(fellows, id)
 	}
-	if len(drawn) >= Keepers {
+	switch {
+	case keepsCounter && lost:
+		return spread(drawn, c, store, 2)
+	case keepsCounter:
+		return nil
+	case len(drawn) >= Keepers:
 		return drawn[:Keepers]
 	}
 	return drawn[:min(len(drawn), oneIf(lost))]

@@ -112,10 +112,13 @@ func TestAFullStopOutlastsAZoneOrAMachine(t *testing.T) {
 		"machines": func(id uint64) placement.Store { return placement.Store{ID: id, Machine: fmt.Sprint(id % 3)} },
 	} {
 		for _, size := range []uint64{6, 7, 9, 12} {
-			for seed := range uint64(300) {
+			for seed := range uint64(600) {
 				var stores []placement.Store
+				var fellows []uint64
 				for id := range size {
-					stores = append(stores, layout(id+1))
+					if stores = append(stores, layout(id+1)); seed >= 300 {
+						fellows = append(fellows, id+1)
+					}
 				}
 				order, left := rand.New(rand.NewPCG(seed, size)).Perm(len(stores)), map[int][]*Token{}
 				for _, i := range order {
@@ -127,7 +130,7 @@ func TestAFullStopOutlastsAZoneOrAMachine(t *testing.T) {
 							drawn = append(drawn, &Token{Keeper: id})
 						}
 					}
-					left[i], stores[i].Status = Choose(drawn, c, stores[i].ID, nil), placement.Silent
+					left[i], stores[i].Status = Choose(drawn, c, stores[i].ID, fellows), placement.Silent
 				}
 				if len(left[order[0]]) == 0 {
 					t.Fatalf("the first of %d in %s leaves no farewell", size, name)
@@ -141,6 +144,23 @@ func TestAFullStopOutlastsAZoneOrAMachine(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestTwoKeepersAreTakenOnlyIfTheyAreApartAndAFellowHasStopped(t *testing.T) {
+	for _, test := range []struct {
+		zones   string
+		fellows []uint64
+		want    int
+	}{{"abca", []uint64{2, 4}, 2}, {"aaab", []uint64{2, 4}, 2}, {"abbc", []uint64{2, 4}, 0}, {"abca", []uint64{2, 3}, 0}} {
+		var stores []placement.Store
+		for i, zone := range test.zones {
+			stores = append(stores, placement.Store{ID: uint64(i + 1), Zone: string(zone), Machine: fmt.Sprint(i)})
+		}
+		stores[3].Draining, stores[3].Status = true, placement.Silent
+		if got := Choose([]*Token{{Keeper: 2}, {Keeper: 3}}, placement.NewCluster(stores), 1, test.fellows); len(got) != test.want {
+			t.Errorf("%+v: it takes %v", test, got)
 		}
 	}
 }
