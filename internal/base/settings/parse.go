@@ -44,7 +44,7 @@ func (s *Settings) Definitions() []Definition {
 		{"node.max-version", "the cluster stays at or below this version; 0 is no limit", count{&s.NodeMaxVersion, 0}},
 		{"node.memory", "the memory that a node aims to stay within", size{&s.NodeMemory, 64 << 20}},
 		{"replicas", "the replicas of each range that has no policy of its own: 3 or 5", replicas{count{&s.Replicas, 3}}},
-		{"replicas.first", "the least replicas of the first range, which holds the settings, wherever there are enough machines: 3 or 5", replicas{count{&s.FirstReplicas, 3}}},
+		{"replicas.first", "the least replicas of the first range, which holds the settings, and of those that decide spread transactions, wherever there are enough machines: 3 or 5", replicas{count{&s.FirstReplicas, 3}}},
 		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},
 		{"snapshot.rate", "bytes of snapshots that a node sends in a second", size{&s.SnapshotRate, 8 << 10}},
 		{"txn.spread-from", "every node coordinates transactions once the first one's batches have this many; 0 is never, and 1 always", count{&s.TxnSpreadFrom, 0}},
