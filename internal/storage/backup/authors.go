@@ -120,8 +120,8 @@ func (m *Manifest) doubts(n Name) bool {
 	switch {
 	case m.Authors == nil || n.Timestamp == m.Timestamp || m.Authors.Ran(n.Timestamp):
 		return false
-	case n.Timestamp > m.Timestamp: // one copy's changes do not overlap
-		return !n.Full() && n.Since < m.Timestamp && !m.Name().Full()
+	case n.Timestamp > m.Timestamp: // no manifest of one job ends within its changes
+		return !n.Full() && n.Since < m.Timestamp && n.Timestamp > m.Settled()
 	case m.Settled() == 0:
 		return n.Timestamp > m.roundBefore()
 	}

@@ -236,3 +236,36 @@ func TestManifestThatCannotBeReadStillShowsARace(t *testing.T) {
 		}
 	}
 }
+
+// Two copies each write up to two manifests at any four times, and any of them may be archived.
+// A name shows nothing only if it is of a later full backup, or follows one.
+func TestNoArchivingHidesARivalThatANameShows(t *testing.T) {
+	ctx, times := t.Context(), []int64{12, 14, 16, 18}
+	for story := range 81 << 4 { // each time is one copy's, the other's or nobody's, and is of a full backup or of changes
+		b, shared, wrote := InMemory(), new(Authors), [2][]Name{}
+		writeChain(t, b, shared, 0, 0, 10)
+		copies, latest := [2]*Authors{shared.CloneVT(), shared.CloneVT()}, [2]int64{10, 10}
+		for i, owners := 0, story>>4; i < len(times); i, owners = i+1, owners/3 {
+			if by := owners % 3; by < 2 && len(wrote[by]) < 2 {
+				n, id := Name{latest[by] * int64(story>>i&1), times[i]}, uint32(20+by)
+				copies[by].Note(id, "place", n.Timestamp)
+				m := &Manifest{Cluster: "c", Since: n.Since, Timestamp: n.Timestamp, Spans: []*Span{{Since: n.Since, Timestamp: n.Timestamp}}, Author: id, Authors: copies[by].Carried(n.Since, latest[by])}
+				m.Authors.Accepted, wrote[by], latest[by] = latest[by], append(wrote[by], n), n.Timestamp
+				must(t, WriteManifest(ctx, b, m))
+			}
+		}
+		for by, own := range wrote {
+			others := wrote[1-by]
+			for _, n := range own {
+				if len(others) == 0 || others[0].Full() && others[0].Timestamp > own[0].Timestamp {
+					continue
+				}
+				for _, lost := range [][]Name{nil, others[:1], others[1:], others} {
+					if reach, err := ReadReach(ctx, archived{b, lost}, n.Timestamp); err != nil || reach.Fork.Before(n.Timestamp) == 0 {
+						t.Fatalf("%v beside %v, with %v archived: %v passes: %v", own, others, lost, n, err)
+					}
+				}
+			}
+		}
+	}
+}
