@@ -51,9 +51,9 @@ is the end of the keyspace. What no flag names stays as it is.
 Ranges split at the span's bounds, and then change while they serve. Until they
 have all their replicas, "seam status" counts them as under-replicated.
 
-Keys that are there already count as written now. With an expiry, an empty START needs
---from-start, and an empty END --to-end, so that a variable that was never set cannot
-erase everything.`,
+Keys that are there already count as written now, unless their expiry only grows. With
+an expiry, an empty START needs --from-start, and an empty END --to-end, so that a
+variable that was never set cannot erase everything.`,
 		Example: `  seam policy set --prefix acct/ --replicas 5
   seam policy set "" "" --leader-zone us-east-1a
   seam policy set --prefix session/ --expire-after 24h`,

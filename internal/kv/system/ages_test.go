@@ -101,12 +101,12 @@ func TestMarksServeOnlyTheKeysThatWereRead(t *testing.T) {
 		m := &marking{t: t}
 		_, _ = m.expire("b", "d", time.Minute), m.expire("x", "y", time.Minute)
 		m.run(2 * time.Minute)
-		if _, _ = m.expire("c", "d", 30*time.Second), m.expire("y", "z", time.Minute); restarted {
+		if _, _ = m.expire("c", "d", 62*time.Second), m.expire("y", "z", time.Minute); restarted {
 			m.restart()
 		}
 		m.run(2 * peers.Overrun)
 		m.expect("b", time.Minute, time.Minute+15*time.Second)
-		m.expect("c", 30*time.Second, 45*time.Second)
+		m.expect("c", 62*time.Second, 77*time.Second)
 		m.expect("y", m.now, m.now)
 
 		m.marks.Add(keys.Span{Start: []byte("x"), End: []byte("y")}, int64(time.Hour), m.witnessed+time.Second)
@@ -180,7 +180,7 @@ func TestMarksOfOneHalfServeNoOtherKeys(t *testing.T) {
 	m := &marking{t: t}
 	_ = m.expire("b", "d", time.Minute)
 	whole := m.copy()
-	_ = m.expire("c", "d", 30*time.Second)
+	_ = m.expire("c", "d", 90*time.Second)
 	m.run(10 * time.Second)
 	m.marks.Add(keys.Span{Start: []byte("b"), End: []byte("c")}, int64(time.Hour), m.witnessed+time.Minute)
 	m.records, _ = m.records.Apply(m.marks.Save(m.witnessed + time.Minute))
@@ -189,5 +189,19 @@ func TestMarksOfOneHalfServeNoOtherKeys(t *testing.T) {
 		if closed := m.marks.Outlived([]byte("c"), m.witnessed+time.Hour); closed > int64(m.now) {
 			t.Errorf("a read of other keys has marked c at %d", closed)
 		}
+	}
+}
+
+// To mistype a span's expiry must leave as long to undo it as to mistype a new one.
+func TestExpiryThatIsShortenedBeginsAnew(t *testing.T) {
+	for _, span := range [][2]string{{"a", "d"}, {"b", "c"}} {
+		m := &marking{t: t}
+		_ = m.expire("a", "d", 2*time.Hour)
+		m.run(time.Hour)
+		_ = m.expire(span[0], span[1], time.Minute)
+		m.run(time.Minute)
+		m.expect("b", m.now, m.now)
+		m.run(15 * time.Second)
+		m.expect("b", time.Minute, time.Minute+15*time.Second)
 	}
 }

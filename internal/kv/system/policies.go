@@ -145,7 +145,7 @@ func (ps Policies) Without(span keys.Span) (Policies, error) {
 	return ps.Edit(span, Clear), nil
 }
 
-// SetPolicies returns the put that replaces all the policies. An expiry keeps its ID, and so its keys' ages, only if one policy had given all its keys one (R72).
+// SetPolicies returns the put that replaces all the policies. An expiry keeps its ID, and so its keys' ages, only if one policy had given all its keys one that was no longer (R72).
 func (c *Copy) SetPolicies(ps Policies) (*seampb.SystemUpdate_Put, error) {
 	next := new(seampb.Policies)
 	if err := next.UnmarshalVT(c.Records.Get(PoliciesKey)); err != nil {
@@ -156,7 +156,7 @@ func (c *Copy) SetPolicies(ps Policies) (*seampb.SystemUpdate_Put, error) {
 		p = p.CloneVT()
 		if old := c.Policies.within(p.Span()); p.ExpireAfter == 0 {
 			p.ExpiryId = 0
-		} else if len(old) == 1 && old[0].ExpireAfter > 0 && old[0].Span().Covers(p.Span()) {
+		} else if len(old) == 1 && 0 < old[0].ExpireAfter && old[0].ExpireAfter <= p.ExpireAfter && old[0].Span().Covers(p.Span()) {
 			p.ExpiryId = old[0].ExpiryId
 		} else {
 			next.LastExpiryId++
