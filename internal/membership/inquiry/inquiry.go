@@ -159,8 +159,8 @@ type Canvass struct {
 	// Nodes are those that one of them knows of, and Hints its directory.
 	Nodes []*seampb.NodeStatus
 	Hints []*seampb.Route
-	// FirstMayShrink is set if the first range has five replicas only for as long as there are enough machines.
-	FirstMayShrink bool
+	// FivesMayShrink is set if ranges have five replicas only for as long as there are enough machines.
+	FivesMayShrink bool
 	// Answers are by store.
 	Answers map[uint64]*seampb.InspectResponse
 }

@@ -119,8 +119,8 @@ func MayLeave(store uint64, t *Tiling, c *Canvass) error {
 	}
 	wanted := placement.Replication
 	for _, r := range ranges {
-		if d := r.Route.Range; len(d.Start) > 0 || !c.FirstMayShrink {
-			wanted = max(wanted, d.Wanted())
+		if !c.FivesMayShrink {
+			wanted = max(wanted, r.Route.Range.Wanted())
 		}
 	}
 	staying, off := 0, c.writtenOff()
@@ -159,7 +159,7 @@ func mostAsked(s *seampb.SystemStatus) int {
 	return max(placement.Replication, int(system.Policies(s.GetPolicies()).For(keys.Span{}, usual).Replicas)) // no range wants more than the first
 }
 
-// AsksForThree is for Canvass.FirstMayShrink.
+// AsksForThree is for Canvass.FivesMayShrink.
 func AsksForThree(s *seampb.SystemStatus) bool {
 	return s != nil && mostAsked(s) == placement.Replication
 }

@@ -252,3 +252,14 @@ func TestARangeThatDoesNotAnswerHoldsUpOnlyTheRemovalOfThoseThatMayBeInIt(t *tes
 		}
 	}
 }
+
+func TestNodeMayLeaveFiveIfNobodyAskedForSoManyReplicas(t *testing.T) {
+	home, c := confirmed(0, "-m 2 ABC", "m- 2 ABCDE"), canvass("ABCDE")
+	ranges, _ := home.all()
+	ranges[1].Route.Range.Replicas = 5
+	for _, c.FivesMayShrink = range []bool{false, true} {
+		if err := MayLeave('A', home, c); (err == nil) != c.FivesMayShrink {
+			t.Errorf("if the range may shrink is %t: %v", c.FivesMayShrink, err)
+		}
+	}
+}

@@ -158,7 +158,7 @@ func (c *Client) canvass(ctx context.Context, status *seampb.StatusResponse, req
 	// Status leaves out a displaced store that the directory knows no replica of, and both are hints.
 	nodes := slices.Concat(status.Nodes, status.Departed)
 	canvass := &inquiry.Canvass{Cluster: status.Cluster, Nodes: nodes, Answers: map[uint64]*seampb.InspectResponse{}}
-	canvass.FirstMayShrink = inquiry.AsksForThree(status.System)
+	canvass.FivesMayShrink = inquiry.AsksForThree(status.System)
 	if !req.Brief {
 		hints, err := c.routes(ctx)
 		if err != nil {
