@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
@@ -52,7 +53,7 @@ func (a *lateLine) putOff(r *replica.Replica, now time.Duration) bool {
 		if len(a.late) == cap(a.late) {
 			a.moveLateToFront()
 		}
-		a.late, r.Late = append(a.late, lateReplica{r, now + lateBy}), true
+		a.late, r.Late = append(a.late, lateReplica{r, now + lateBy*time.Duration(1+3*int(trial.K[trial.Late]))}), true
 	}
 	return r.Late
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/seamkv/seam/internal/base/trial"
 	"slices"
 	"sync"
 	"time"
@@ -73,7 +74,7 @@ func (s *scheduler) deposit(fill func(*inbox)) {
 		if s.inbox.since == 0 {
 			s.inbox.since = now
 		}
-		due = now >= s.gatherUntil
+		due = now >= s.gatherUntil || trial.On(trial.K10) && s.awaited.acks && s.inbox.acks > 0
 		s.woken = due
 	}
 	if s.mu.Unlock(); due {
@@ -127,6 +128,9 @@ func (s *scheduler) beginWrite(now time.Duration) {
 	defer s.mu.Unlock()
 	if s.writing, s.gatherUntil = s.writing+1, 0; busy {
 		s.gatherUntil, s.gathered = now+gatherAtMost, true
+		if trial.On(trial.K9) {
+			s.gatherUntil = now + 200*time.Microsecond
+		}
 	}
 }
 

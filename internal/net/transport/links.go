@@ -2,6 +2,8 @@ package transport
 
 import (
 	"errors"
+	"github.com/seamkv/seam/internal/base/trial"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -179,7 +181,7 @@ func (l *link) enqueue(m frame.Message) {
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
-	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting {
+	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting || trial.On(trial.K11) && acks(m) {
 		l.flush()
 	}
 }
@@ -313,4 +315,9 @@ func (l *link) giveBack(s *session) {
 		l.borrowed = nil
 		l.dropped.Add(int64(s.out.Unsent()))
 	}
+}
+
+func acks(m frame.Message) bool {
+	b, ok := m.(*wire.Batch)
+	return ok && len(b.Frames) > 0 && len(b.Frames[0].Acked) > 0
 }
