@@ -75,9 +75,7 @@ func newLedger() *cobra.Command {
 		}
 		defer relaxCollector()()
 		if cfg.Progress = showProgress(s.err); eachSecond {
-			cfg.Progress = func(p ledger.Progress) {
-				fmt.Fprintln(s.err, "T", p.Phase, int(p.PerSecond), p.WriteP50.Microseconds(), p.WriteP99.Microseconds(), p.ReadP99.Microseconds(), p.LagP99.Microseconds(), p.Errors, p.Wrong, p.Slow, p.Longest)
-			}
+			cfg.Progress = showSeconds(s.err)
 		}
 		if profile != "" {
 			cfg.Progress = profileTraffic(profile, cfg.Progress, s.err)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"sort"
 	"sync/atomic"
 	"time"
 
@@ -30,10 +29,9 @@ type Progress struct {
 	PerSecond                          float64
 	WriteP99, ReadP99, FollowerReadP99 time.Duration
 	// LagP99 is the part of those that the driver itself took to send a request.
-	LagP99, WriteP50 time.Duration
-	Errors, Wrong    int64
-	Slow, Longest    int64
-	Ranges           int
+	LagP99        time.Duration
+	Errors, Wrong int64
+	Ranges        int
 }
 
 // class is a kind of delay that is measured.
@@ -129,7 +127,7 @@ func (m *monitor) begin(phase Phase, work int64, lanes []*lane) {
 	m.phase, m.work, m.shown, m.lanes, m.began = phase, work, 0, lanes, m.r.now()
 	m.done.Store(0)
 	m.show()
-	m.stopShowing = every(time.Second/4, m.show)
+	m.stopShowing = every(time.Second, m.show)
 }
 
 func (m *monitor) stop() {
@@ -159,9 +157,6 @@ func (m *monitor) show() {
 		WriteP99: recent.p99(write), ReadP99: recent.p99(currentRead), FollowerReadP99: recent.p99(followerRead), LagP99: recent.p99(sendLag),
 		Errors: m.total.errors() + r.archive.failed.Load(),
 	}
-	p.WriteP50 = time.Duration(recent.micros[write].ValueAtPercentile(50)) * time.Microsecond
-	fast := sort.Search(1<<14, func(i int) bool { return recent.micros[write].ValueAtPercentile(100*float64(i)/(1<<14)) > 10000 })
-	p.Slow, p.Longest = recent.micros[write].TotalCount()*int64(1<<14-fast)>>14, recent.micros[write].Max()
 	count := done - m.shown
 	if m.phase == Running {
 		done, count = int64(p.Elapsed), recent.served

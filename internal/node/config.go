@@ -126,9 +126,6 @@ func (c *Config) complete() error {
 		c.Settings = settings.Default()
 	}
 	if c.Workers == 0 {
-		c.Workers, _ = strconv.Atoi(os.Getenv("WORKERS"))
-	}
-	if c.Workers == 0 {
 		// They must keep up while a peer is away, and this node leads half as much again (journal/decisions/steady-tail.md).
 		c.Workers = min(max(cores/2, cores-2, 1), 8)
 	}

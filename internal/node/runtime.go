@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"github.com/seamkv/seam/internal/base/trial"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -43,8 +42,6 @@ func allowBookkeeping(replicas, routes int) {
 // (journal/decisions/tail-latency.md). No gain from GOMEMLIMIT was measured.
 func TuneRuntime(s settings.Settings) {
 	tuneMalloc()
-	go trial.Follow()
-	go gcpace.Trial()
 	if quota := cores < runtime.NumCPU(); !quota && cores < enoughCores && os.Getenv("GOMAXPROCS") == "" {
 		// Go lets a flush or a compaction keep a processor for 10 ms at a time. With
 		// spare ones it is the kernel that decides, and it favors whoever just woke.

@@ -7,8 +7,6 @@ package peers
 
 import (
 	"cmp"
-	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -321,13 +319,6 @@ func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
 	}
 	t.lastTick, t.own, t.expiresAt = now, own, never
 	t.delay.fade()
-	if t.ticks%5 == 0 {
-		s := fmt.Sprint("S ", time.Now().UnixMilli()%1000000, " own ", t.delay.Milliseconds())
-		for _, p := range all {
-			s += fmt.Sprint(" ", p.delay.Milliseconds(), "/", p.health)
-		}
-		fmt.Fprintln(os.Stderr, s, t.verdict.Shed)
-	}
 	anySick := false
 	if t.ticks++; t.ticks%windowTicks == 0 {
 		t.endWindow(all, now)

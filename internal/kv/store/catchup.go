@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/raftgroup"
@@ -39,7 +38,6 @@ func (w *worker) HurryReplay() { w.replays.restUntil, w.replays.hurryUntil = 0, 
 
 // resume gives a round's allowance to those who have waited for it first.
 func (r *replays) resume(now, pressure time.Duration) {
-	pressure *= time.Duration(max(1, trial.K[12]))
 	if now < r.hurryUntil {
 		pressure = 0
 	}

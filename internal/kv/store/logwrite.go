@@ -1,8 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/base/trial"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/raftgroup"
@@ -109,12 +107,8 @@ func (l *logWriter) endWrites() {
 const maxSpareWrites = 4
 
 func (w *worker) takeDurable(lw *logWrite) {
-	if trial.On(trial.Fetch) {
-		prefetch.Each(lw.appended, 1, (*raftgroup.Appended).Prefetch, (*raftgroup.Appended).Durable)
-	} else {
-		for _, a := range lw.appended {
-			a.Durable()
-		}
+	for _, a := range lw.appended {
+		a.Durable()
 	}
 	for _, p := range lw.promises {
 		if p.frame != nil {

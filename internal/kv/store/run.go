@@ -3,8 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"github.com/seamkv/seam/internal/base/trial"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -130,9 +128,6 @@ func (m *machine) runLoop(s *Store, loop int) {
 		} else if next != setFor {
 			setFor = next
 			timer.Reset(next - now)
-		}
-		if trial.On(trial.Yield) && len(m.wakes[loop]) > 0 {
-			runtime.Gosched()
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"slices"
 	"sync"
 	"time"
@@ -74,7 +73,7 @@ func (s *scheduler) deposit(fill func(*inbox)) {
 		if s.inbox.since == 0 {
 			s.inbox.since = now
 		}
-		due = now >= s.gatherUntil || trial.On(trial.K10) && s.awaited.acks && s.inbox.acks > 0
+		due = now >= s.gatherUntil
 		s.woken = due
 	}
 	if s.mu.Unlock(); due {
@@ -128,9 +127,6 @@ func (s *scheduler) beginWrite(now time.Duration) {
 	defer s.mu.Unlock()
 	if s.writing, s.gatherUntil = s.writing+1, 0; busy {
 		s.gatherUntil, s.gathered = now+gatherAtMost, true
-		if trial.On(trial.K9) {
-			s.gatherUntil = now + 200*time.Microsecond
-		}
 	}
 }
 

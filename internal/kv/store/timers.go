@@ -42,7 +42,7 @@ func (h *timerHeap) add(t timer) {
 
 // expired appends the timers that are due to list, up to maxTimers.
 func (h *timerHeap) expired(now time.Duration, list []timer) []timer {
-	for len(*h) > 0 && (*h)[0].at <= now && len(list) < cap(list) {
+	for len(*h) > 0 && (*h)[0].at <= now && len(list) < maxTimers {
 		list = append(list, (*h)[0])
 		prefetch.Value((*h)[0].alarm)
 		heap.Pop(h)

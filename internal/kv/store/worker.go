@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -159,7 +158,7 @@ func (w *worker) takeInputs() time.Duration {
 	w.scheduler.noteCalls(in.calls, w.now)
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
 	var due [maxTimers]timer
-	eachPrefetched(w.timers.expired(w.now, due[:0:maxTimers-40*int(trial.K[13])]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
+	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
 	w.commits.logIfDue(w.now)
 
 	clear(in.posts)

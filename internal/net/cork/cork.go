@@ -6,7 +6,6 @@
 package cork
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"math/bits"
 	"time"
 )
@@ -46,9 +45,6 @@ func (c *Cork) Holds(now time.Duration, weight int) bool {
 	}
 	c.gaps, c.weight = c.gaps|1<<((now-c.since)/c.Gap), c.weight+min(weight, 2*c.Busy)
 	left := c.wroteAt + c.Gap - now
-	if c.Gap < 300*time.Microsecond && trial.On(trial.LinkGap) || c.Gap > 300*time.Microsecond && trial.On(trial.SendGap) {
-		left += 250 * time.Microsecond
-	}
 	if !c.busy || left <= 0 {
 		return false
 	}

@@ -2,8 +2,6 @@ package transport
 
 import (
 	"errors"
-	"github.com/seamkv/seam/internal/base/trial"
-	"github.com/seamkv/seam/internal/kv/wire"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -181,7 +179,7 @@ func (l *link) enqueue(m frame.Message) {
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
-	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting || trial.On(trial.K11) && acks(m) {
+	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting {
 		l.flush()
 	}
 }
@@ -315,9 +313,4 @@ func (l *link) giveBack(s *session) {
 		l.borrowed = nil
 		l.dropped.Add(int64(s.out.Unsent()))
 	}
-}
-
-func acks(m frame.Message) bool {
-	b, ok := m.(*wire.Batch)
-	return ok && len(b.Frames) > 0 && len(b.Frames[0].Acked) > 0
 }

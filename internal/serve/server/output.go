@@ -1,7 +1,6 @@
 package server
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"sync"
 	"time"
 
@@ -125,6 +124,7 @@ func (st *stream) putOwn(answers []admission.Answer, now time.Duration) (others 
 	others = answers[:0]
 	var owed int64
 	st.mu.Lock()
+	defer st.mu.Unlock()
 	for _, a := range answers {
 		if o := &a.To.(*ticket).out; o.st == st {
 			owed += o.put(a.Response, a.Response.SizeVT())
@@ -133,19 +133,7 @@ func (st *stream) putOwn(answers []admission.Answer, now time.Duration) (others 
 		}
 	}
 	st.account.Charge(owed)
-	if !trial.On(trial.Direct) || st.direct == nil || st.ending != nil {
-		st.sendSoon(len(answers)-len(others), now)
-	} else if due := !st.cork.Holds(now, len(answers)-len(others)) || st.owed < fewOwed || len(st.full) > 0; due && !st.woken && !st.holding {
-		if st.sending.TryLock() {
-			st.mu.Unlock()
-			st.flush(st.direct)
-			st.sending.Unlock()
-			return others
-		} else {
-			st.wakeSender()
-		}
-	}
-	st.mu.Unlock()
+	st.sendSoon(len(answers)-len(others), now)
 	return others
 }
 

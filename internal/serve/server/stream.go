@@ -29,7 +29,6 @@ const pauseBacklog = 16 << 20
 // responses without ever waiting, and its sender sends all that has gathered.
 type stream struct {
 	s       *Server
-	direct  batches
 	ctx     context.Context
 	grant   *certs.Grant
 	caller  *caller
@@ -79,7 +78,7 @@ func (s *Server) serveStream(conn batches) error {
 	st.cork = cork.Cork{Gap: sendGap, Busy: busyResponses, Release: func() { signal(st.wake) }}
 	f, isFramed := conn.(*framed)
 	if isFramed {
-		st.turn, st.direct = &f.turn, f
+		st.turn = &f.turn
 	} else {
 		st.turn = new(rpc.TurnIn(st.ctx))
 	}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"github.com/seamkv/seam/internal/base/trial"
 	"math"
 	"sync/atomic"
 	"time"
@@ -206,7 +205,7 @@ func (t *ticket) submit(reqs []arena.Request) {
 	if t.poll = len(reqs) == 1 && reqs[0].IsSystemOp(); !t.poll {
 		t.s.hot.note(reqs, t.arrived)
 	}
-	for ; !t.writes && len(reqs) > readGroup && !trial.On(trial.NoLend); reqs = reqs[readGroup:] {
+	for ; !t.writes && len(reqs) > readGroup; reqs = reqs[readGroup:] {
 		select {
 		case t.s.readers <- lentReads{t, [readGroup]arena.Request(reqs)}:
 		default:

@@ -1,7 +1,6 @@
 package pointread
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -95,13 +94,7 @@ func (c *Cache) shardOf(hash uint64) *shard { return &c.shards[hash&uint64(len(c
 // lock returns the key's shard, locked, and its place in it.
 func (c *Cache) lock(hash uint64, key []byte) (*shard, place) {
 	s := c.shardOf(hash)
-	got := false
-	for i := 0; trial.On(trial.Spin) && i < 5000 && !got; i++ {
-		got = s.mu.TryLock()
-	}
-	if !got {
-		s.mu.Lock()
-	}
+	s.mu.Lock()
 	return s, s.find(hash, key, c.voided.Load())
 }
 
