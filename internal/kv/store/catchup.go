@@ -37,12 +37,15 @@ func (w *worker) AwaitReplay(g *raftgroup.Replicator) { w.replays.line = append(
 func (w *worker) HurryReplay() { w.replays.restUntil, w.replays.hurryUntil = 0, w.now+hurryFor }
 
 // resume gives a round's allowance to those who have waited for it first.
-func (r *replays) resume(now, pressure time.Duration) {
+func (r *replays) resume(now, pressure time.Duration, busy bool) {
 	if now < r.hurryUntil {
 		pressure = 0
 	}
 	if worked := time.Duration(r.granted-r.allowance) * replayCost; worked > 0 {
 		r.restUntil = r.grantedAt + replayPace.rest(worked, pressure)
+		if busy {
+			r.restUntil = max(r.restUntil, r.grantedAt+busyReplayPace.rest(worked, pressure))
+		}
 	}
 	if r.granted, r.allowance = 0, 0; now < r.restUntil {
 		return

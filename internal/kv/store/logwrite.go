@@ -104,7 +104,7 @@ func (l *logWriter) endWrites() {
 }
 
 // maxSpareWrites is more than a worker has under way, unless its disk stalls.
-const maxSpareWrites = 4
+const maxSpareWrites = 16
 
 func (w *worker) takeDurable(lw *logWrite) {
 	for _, a := range lw.appended {

@@ -27,6 +27,9 @@ var (
 	snapshotPace = pace{5 * time.Millisecond, 16, 250 * time.Millisecond}
 	// A follower that was away waits for old entries, but its ranges go on without it.
 	replayPace = pace{2 * time.Millisecond, 40, 100 * time.Millisecond}
+	// A busy worker rests at least this much. A catch-up at full speed would double what every write takes meanwhile,
+	// though its own waits stay short (journal/decisions/the-tail-by-events.md).
+	busyReplayPace = pace{250 * time.Microsecond, 16, 100 * time.Millisecond}
 	// A split or a merge is waiting for an urgent job.
 	urgentPace = pace{5 * time.Millisecond, 3, 250 * time.Millisecond}
 	// The room of deleted data is promised within minutes.

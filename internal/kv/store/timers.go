@@ -40,9 +40,9 @@ func (h *timerHeap) add(t timer) {
 	heap.Fix(h, len(*h)-1)
 }
 
-// expired appends the timers that are due to list, up to maxTimers.
+// expired appends the timers that are due to list, as far as that has room.
 func (h *timerHeap) expired(now time.Duration, list []timer) []timer {
-	for len(*h) > 0 && (*h)[0].at <= now && len(list) < maxTimers {
+	for len(*h) > 0 && (*h)[0].at <= now && len(list) < cap(list) {
 		list = append(list, (*h)[0])
 		prefetch.Value((*h)[0].alarm)
 		heap.Pop(h)

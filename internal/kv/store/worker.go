@@ -21,6 +21,8 @@ const (
 	// A round takes only so many timers and visits, so that requests are not kept
 	// waiting while thousands of ranges are looked over.
 	maxTimers, maxBulk = 48, 96
+	// Timers fall on a grid, so dozens are due at once, in every worker. A round that has calls takes fewTimers, unless they are timersOverdue.
+	fewTimers, timersOverdue = 8, 10 * time.Millisecond
 )
 
 // worker runs a fixed share of the store's replicas, in rounds. A round takes all
@@ -137,7 +139,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 func (w *worker) takeInputs() time.Duration {
 	in := w.scheduler.beginRound(w.spare, w.hasLogWork())
 	w.links.round++
-	w.replays.resume(w.now, w.store.Pressure())
+	w.replays.resume(w.now, w.store.Pressure(), w.scheduler.late.wasBusy)
 	for _, lw := range in.durable {
 		w.takeDurable(lw)
 	}
@@ -157,8 +159,11 @@ func (w *worker) takeInputs() time.Duration {
 	}
 	w.scheduler.noteCalls(in.calls, w.now)
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
-	var due [maxTimers]timer
-	eachPrefetched(w.timers.expired(w.now, due[:0]), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
+	due := make([]timer, 0, maxTimers)
+	if len(in.calls) > 0 && len(w.timers) > 0 && w.now < w.timers[0].at+timersOverdue {
+		due = due[:0:fewTimers]
+	}
+	eachPrefetched(w.timers.expired(w.now, due), timer.replica, func(t timer) { t.alarm.Ring(t.at) })
 	w.commits.logIfDue(w.now)
 
 	clear(in.posts)
