@@ -24,6 +24,7 @@ func (t *Table) Missed() (stores []uint64) {
 func (t *Table) fallSilent(p *peer) {
 	if p.health = Silent; t.lastTick < p.watchUntil {
 		p.uselessTicks = missedAfter
+		t.expectRush()
 	}
 }
 

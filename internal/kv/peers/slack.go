@@ -26,13 +26,38 @@ const (
 	pausesApart, pauseEchoes = 2 * time.Second, 2 * Interval
 	// A peak loses one part in fadeTicks at each tick: half of it in about 3 s.
 	fadeTicks = 48
+	// A loss or a return makes a rush of work, whose delays say little about the seconds after it. They would have the next loss noticed
+	// later, and so make its rush larger. So if no peak was over calmDelay then, all fade by rushFadeTicks for rushLasts.
+	calmDelay, rushFadeTicks, rushLasts = 25 * time.Millisecond, 6, 4 * time.Second
 )
 
 // peak is the largest of some recent durations.
 type peak struct{ time.Duration }
 
 func (p *peak) raise(d time.Duration) { p.Duration = max(p.Duration, d) }
-func (p *peak) fade()                 { p.Duration -= (p.Duration + fadeTicks - 1) / fadeTicks }
+
+func (p *peak) fade(ticks time.Duration) { p.Duration -= (p.Duration + ticks - 1) / ticks }
+
+// fadeDelays runs at each tick.
+func (t *Table) fadeDelays(all []*peer) {
+	ticks := time.Duration(fadeTicks)
+	if t.lastTick < t.rushUntil {
+		ticks = rushFadeTicks
+	}
+	t.delay.fade(ticks)
+	t.strained = t.delay.Duration > calmDelay
+	for _, p := range all {
+		p.delay.fade(ticks)
+		t.strained = t.strained || p.delay.Duration > calmDelay
+	}
+}
+
+// expectRush follows the loss or the return of a store, which may be this one.
+func (t *Table) expectRush() {
+	if !t.strained {
+		t.rushUntil = t.clock.source.Mono() + rushLasts
+	}
+}
 
 // NoteDelay records that work on this store had to wait for so long. Call it before each Tick.
 func (t *Table) NoteDelay(d time.Duration) {
@@ -41,7 +66,9 @@ func (t *Table) NoteDelay(d time.Duration) {
 	defer t.mu.Unlock()
 	if now-t.lastTick > timeout {
 		t.lonePause = t.resumedAt == 0 || t.lastTick > t.resumedAt+pausesApart
-		t.resumedAt = now
+		if t.resumedAt = now; t.lonePause {
+			t.expectRush()
+		}
 	}
 	if !t.lonePause || now > t.resumedAt+pauseEchoes {
 		t.delay.raise(min(d, maxDelay) - usualDelay)

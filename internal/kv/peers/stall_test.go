@@ -135,3 +135,36 @@ func TestOnlyPausesThatFollowEachOtherStretchTheTimeouts(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyDelaysThatBeganBeforeALossOutlastItsRush(t *testing.T) {
+	for _, strained := range []bool{false, true} {
+		w := leadingWorld()
+		delay := func(stores ...*store) {
+			for _, s := range stores {
+				s.NoteDelay(maxDelay)
+			}
+			w.run(2 * Interval)
+		}
+		if strained {
+			delay(w.stores...)
+		}
+		w.stores[0].paused = true
+		for w.stores[1].Health(1) != Silent || w.stores[2].Health(1) != Silent {
+			w.run(Interval)
+		}
+		if delay(w.stores[1:]...); w.stores[1].Slack(3) < time.Second {
+			t.Errorf("amid the rush, one survivor allows the other only %v more", w.stores[1].Slack(3))
+		}
+		w.run(3 * time.Second)
+		w.stores[0].paused = false
+		w.stores[0].NoteDelay(3 * time.Second)
+		w.run(5 * Interval)
+		delay(w.stores...)
+		w.run(3 * time.Second)
+		for i, s := range w.stores {
+			if slack := s.Slack(uint64(i+1)%3 + 1); strained && slack < time.Second || !strained && slack > Interval/2 {
+				t.Errorf("3 s after the return's rush, store %d allows %v more; strained beforehand: %v", i+1, slack, strained)
+			}
+		}
+	}
+}

@@ -84,6 +84,9 @@ type Table struct {
 	// Its last long pause ended at resumedAt. lonePause is set if no other had come just before.
 	resumedAt time.Duration
 	lonePause bool
+	// strained is set if some delay was over calmDelay at the last tick. Until rushUntil, delays fade quickly.
+	strained  bool
+	rushUntil time.Duration
 	// No peer that was heard by the last tick falls silent before expiresAt.
 	expiresAt time.Duration
 }
@@ -295,6 +298,9 @@ func (t *Table) Admit(b *wire.Batch) (ok bool, reply *wire.Batch, change *Change
 			}
 		}
 	}
+	if before == Silent && p.health != Silent && p.uselessTicks >= missedAfter {
+		t.expectRush()
+	}
 	t.clock.raiseFloor(b.ClockFloor)
 	if p.health != Silent && (before == Silent || apart(p.word.wall, said.wall) > jump) {
 		t.clock.vote(t.self, t.sorted()) // a store that was unsure of the time need not wait for its next tick
@@ -318,13 +324,12 @@ func (t *Table) Tick(own Health) (heartbeats []*wire.Batch, changes []Change) {
 		t.NoteLag()
 	}
 	t.lastTick, t.own, t.expiresAt = now, own, never
-	t.delay.fade()
+	t.fadeDelays(all)
 	anySick := false
 	if t.ticks++; t.ticks%windowTicks == 0 {
 		t.endWindow(all, now)
 	}
 	for _, p := range all {
-		p.delay.fade()
 		if p.unasked++; p.rests(now) {
 			p.restedAt, p.nextBy, p.lagging, p.report = now, never, false, nil
 		}
