@@ -66,6 +66,9 @@ func (a *Appends) uvarint() (uint64, bool) {
 	return value, true
 }
 
+// Acknowledges reports whether a batch, which may be nil, is one that follows a sync. Commits wait for those.
+func (b *Batch) Acknowledges() bool { return len(b.GetFrames()) > 0 && len(b.Frames[0].Acked) > 0 }
+
 // Runs is a set of numbers, as pairs of a first one and a count. While nothing goes wrong, it is one pair.
 type Runs []uint64
 

@@ -19,14 +19,16 @@ type Cork struct {
 	Gap time.Duration
 	// Busy is the least weight that such a connection carries in a Gap. With less, its callers may be few, and each waiting for its answer.
 	Busy int
+	// One that carries Busier, unless that is 0, has two Gaps between its writes.
+	Busier int
 	// Release is called, without the lock, if what is held has not been written after half a Gap more.
 	Release func()
 
-	// These are about the window that began at since, and busy is about the one before.
+	// These are about the window that began at since, and hold, which is 0 unless the connection is busy, is from the one before.
 	since  time.Duration
 	gaps   uint64
 	weight int
-	busy   bool
+	hold   time.Duration
 
 	wroteAt time.Duration
 	timer   *time.Timer
@@ -40,12 +42,19 @@ func (c *Cork) Holds(now time.Duration, weight int) bool {
 	}
 	now = max(now, c.since, c.wroteAt) // it may have been read before the lock was taken
 	if age := now - c.since; age >= window*c.Gap {
-		c.busy = age < (window+4)*c.Gap && bits.OnesCount64(c.gaps) >= steady && c.weight >= window*c.Busy
+		switch {
+		case age >= (window+4)*c.Gap || bits.OnesCount64(c.gaps) < steady || c.weight < window*c.Busy:
+			c.hold = 0
+		case c.Busier == 0 || c.weight < window*c.Busier:
+			c.hold = c.Gap
+		default:
+			c.hold = 2 * c.Gap
+		}
 		c.since, c.gaps, c.weight = now, 0, 0
 	}
 	c.gaps, c.weight = c.gaps|1<<((now-c.since)/c.Gap), c.weight+min(weight, 2*c.Busy)
-	left := c.wroteAt + c.Gap - now
-	if !c.busy || left <= 0 {
+	left := c.wroteAt + c.hold - now
+	if left <= 0 {
 		return false
 	}
 	if c.timer == nil {

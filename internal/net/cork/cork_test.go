@@ -78,3 +78,28 @@ func TestOnlyABusyConnectionIsHeldAndNeverForLong(t *testing.T) {
 		})
 	}
 }
+
+func TestABusierConnectionIsWrittenHalfAsOften(t *testing.T) {
+	const gaps = 1000
+	for weight, want := range map[int]int{3: gaps, 5: gaps / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLine()
+			l.cork.Busier = 40
+			for i := -10 * 2 * window; i < 10*gaps; i++ {
+				if i == 0 {
+					l.mu.Lock()
+					l.writes = 0
+					l.mu.Unlock()
+				}
+				time.Sleep(gap / 10)
+				l.send(weight)
+			}
+			time.Sleep(time.Second)
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if l.writes < want-1 || l.writes > want+1 || l.queued > 0 || l.longest > gap*5/2 {
+				t.Errorf("with a weight of %d: %d writes, %d are left, and one waited %v", weight, l.writes, l.queued, l.longest)
+			}
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/net/cork"
 	"github.com/seamkv/seam/internal/net/frame"
 )
@@ -26,8 +27,9 @@ const (
 	maxSpare = 2 << 20
 
 	// A link that carries busyBytes in each writeGap writes no more often than that, unless it has worthWriting.
-	writeGap                = 250 * time.Microsecond
-	busyBytes, worthWriting = 1536, 32 << 10
+	// With busierBytes it writes half as often (journal/decisions/the-tail-by-events.md).
+	writeGap                             = 250 * time.Microsecond
+	busyBytes, busierBytes, worthWriting = 1536, 2304, 32 << 10
 )
 
 var epoch = time.Now()
@@ -119,7 +121,7 @@ func (ls *Links) linkTo(store uint64) *link {
 	found, ok := ls.links.Load(store)
 	if !ok {
 		l := &link{Links: ls, to: store}
-		l.cork = cork.Cork{Gap: writeGap, Busy: busyBytes, Release: l.uncork}
+		l.cork = cork.Cork{Gap: writeGap, Busy: busyBytes, Busier: busierBytes, Release: l.uncork}
 		found, _ = ls.links.LoadOrStore(store, l)
 	}
 	return found.(*link)
@@ -179,7 +181,8 @@ func (l *link) enqueue(m frame.Message) {
 	if !l.running {
 		l.running = l.e.spawn(l.run)
 	}
-	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting {
+	b, _ := m.(*wire.Batch)
+	if !l.cork.Holds(time.Since(epoch), len(l.queue)-before) || len(l.queue) >= worthWriting || b.Acknowledges() {
 		l.flush()
 	}
 }
