@@ -125,6 +125,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [steady-tail](decisions/steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
 | [pauses](decisions/pauses.md) | What holds a node up apart from its disk, and can collections be made cheaper? |
 | [rarer-collections](decisions/rarer-collections.md) | Why does a collection hurt so much, and what makes it rarer or shorter? |
+| [the-tail-by-events](decisions/the-tail-by-events.md) | How many slow writes does a collection, a catch-up or a later freeze cost, and which switches help? |
 | [other-traffic](decisions/other-traffic.md) | What do large values, bursts and many splits and merges do to the p99? |
 | [cost-of-an-op](decisions/cost-of-an-op.md) | What does waiting for memory cost an op, in the nodes and the client, and how far is the peak from PostgreSQL's? |
 | [many-clients](decisions/many-clients.md) | Why do 64 clients halve the peak, and does a bound on a node's writes help? |
