@@ -10,7 +10,7 @@ A p99 of 10 ms allows 1,500 slow writes a second. So this entry counts the write
 ## The method
 
 Three nodes of 8 cores and 7 GiB shared one disk on a quiet machine of 32 cores, with 6 million accounts in 8,000 ranges, and archival. Every answer was checked as it came, and none was wrong. The keys were not read back.
-A trial build took its switches from shared memory, and its driver reported each quarter of a second. It is in the commits that begin "trial:" and have `scripts/trial`, and was never part of the product.
+A trial build took its switches from shared memory, and its driver reported each quarter of a second. It is the commit "trial: turn switches of the request path while nodes run, and count slow writes", which the next one takes out.
 There were two runs, of about five minutes each. Their processors waited 86 and 13 s for the host.
 
 ## What each event costs
