@@ -412,7 +412,8 @@ type piece struct {
 }
 
 func (p *piece) ingestsNow() uint64 {
-	defer p.e.lockFlusher()()
+	p.e.flusher.mu.Lock()
+	defer p.e.flusher.mu.Unlock()
 	return p.e.receipts.ingests
 }
 
