@@ -44,4 +44,5 @@ index or properties stopped a store that would have gone on before. Of a table's
 Pebble returns the errors of those other reads. The guard now looks only for the two functions that do not, and the flush falls back on one enclosing table, as it does for any other bad page.
 `TestFlushOfARunOutlivesABadPageInTheTableThatItCuts` failed before, and the install's test fails if either name is left out.
 
-One page can still stop the store: that of the last block before a gap, if the table that goes there is not a run's. A run's look ahead reads it first. That is from reading, and no test shows it.
+One page could still stop the store: that of the last block before a gap, if the table that went there was not a run's. A run's look ahead reads it first.
+Each table of a flush now seeks to just before its first key, so the flush meets the page and falls back. `TestSmallFlushOutlivesABadPageBeforeItsGap` failed before. A page that goes bad between that seek and the cut still stops the store.

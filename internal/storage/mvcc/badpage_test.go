@@ -297,3 +297,30 @@ func TestFlushOfARunOutlivesABadPageInTheTableThatItCuts(t *testing.T) {
 		t.Errorf("%d flushes cut the table", cuts)
 	}
 }
+
+// The flush has enough keys for a table of their own, and too few for a run. The page is the last before the gap in which they lie.
+func TestSmallFlushOutlivesABadPageBeforeItsGap(t *testing.T) {
+	t.Parallel()
+	options := Options{MemTableBytes: 8 << 20, ValuesInTables: inTables, Damaged: func(error) {}, Fatal: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
+	sound := vfs.NewCrashableMem()
+	e := must(Open(sound, "db", options))
+	fill(t, e, "z", 8000, 1)
+	putNoise(t, e, 100, 1, 1, 5000)
+	name := e.pathOf(must(e.db.SSTables())[6][0])
+	check(t, e.Close())
+	content := must(io.ReadAll(must(sound.Open(name))))
+	at := bytes.Index(content, noise(99, 1, 5000))
+	for _, bad := range []bool{false, true} {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		e := must(Open(disk, "db", options))
+		if bad {
+			overwrite(t, disk, name, at, []byte{content[at] ^ 1})
+		}
+		fill(t, e, "m", 1500, 2)
+		check(t, e.flush())
+		equal(t, must(e.db.SSTables())[6][0].Virtual, !bad)
+		equal(t, bytes.Equal(must(e.Get(numbered("k", 0), never, Tombstones{})).GetValue(), noise(0, 1, 5000)), true)
+		equal(t, must(e.Get(numbered("m", 9), never, Tombstones{})) != nil, true)
+		check(t, e.Close())
+	}
+}

@@ -317,7 +317,29 @@ func (f *flushJob) end(before []byte) (err error) {
 		}
 	}
 	f.table = nil
-	return errors.Join(err, table.Close())
+	if err = errors.Join(err, table.Close()); err != nil || f.enclosing {
+		return err
+	}
+	written, err := table.Metadata()
+	if err != nil {
+		return err
+	}
+	first := written.SmallestPoint.UserKey
+	if !written.HasPointKeys || written.HasRangeDelKeys && bytes.Compare(written.SmallestRangeDel.UserKey, first) < 0 {
+		first = written.SmallestRangeDel.UserKey
+	}
+	return readBefore(f.e.db, first)
+}
+
+// readBefore reads the blocks just before a new table's first key. Pebble reads one of them if it cuts a table
+// around the new one, and a bad page that is first met there must stop the engine.
+func readBefore(db *pebble.DB, first []byte) error {
+	it, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	it.SeekLTWithLimit(first, first) // which steps over nothing
+	return it.Close()
 }
 
 func (f *flushJob) discard() {

@@ -522,7 +522,8 @@ func (p *piece) writeList(added []valuefile.Info) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(listValueFiles(table, added, p.emptied), p.e.receipts.writeForIngest(table, p.e.receipts.unflushed), table.Close())
+	return errors.Join(listValueFiles(table, added, p.emptied), p.e.receipts.writeForIngest(table, p.e.receipts.unflushed), table.Close(),
+		readBefore(p.e.db, []byte{valuesPrefix}))
 }
 
 func (p *piece) createTable() (*sstable.Writer, error) {
