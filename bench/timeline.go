@@ -41,6 +41,9 @@ var nodeColumns = []struct {
 	{"fetches", "seam_fetches_total", 1},
 	{"sync-ms*10", `seam_wait_seconds{cause="disk"}`, 0.0001},
 	{"round-ms", `seam_wait_seconds{cause="cpu"}`, 0.001},
+	{"engine-GiB*10", "seam_engine_disk_bytes", 1 << 30 / 10},
+	{"values-GiB*10", "seam_engine_value_bytes", 1 << 30 / 10},
+	{"free-GiB*10", "seam_disk_free_bytes", 1 << 30 / 10},
 }
 
 // timeline has a line for each stretch of the traffic. Its write p99s are those of the median second and of the worst.

@@ -141,6 +141,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [table-summaries](decisions/table-summaries.md) | How do filters and indexes fit, with data 50 times the memory? |
 | [direct-scans](decisions/direct-scans.md) | Why does a scan read Pebble's tables itself? |
 | [runs](decisions/runs.md) | Which values are worth a file of their own, and how is a journal written only once? |
+| [steady-disk](decisions/steady-disk.md) | Why did value files not shrink, what stalled a node, and how do tables share the disk with the log? |
 | [value-files](decisions/value-files.md) | How do values stay out of compactions, and how does their space come back? |
 | [value-separation](decisions/value-separation.md) | Can the engine write less, with values apart from their keys? |
 | [deleting-files](decisions/deleting-files.md) | Why did deleting a file stall the log? |

@@ -10,7 +10,7 @@ import (
 // These columns of a data block follow those of its keys.
 const trailerColumn, valueColumn = 0, 2
 
-// rows reads the entries of a data block. Pebble's iterator would allocate for each block, which was a fifth of a busy node's garbage.
+// rows reads the entries of a data block. Pebble's iterator would allocate for each block, which was a tenth of a busy node's garbage.
 type rows struct {
 	key, value []byte
 	deletion   bool
