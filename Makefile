@@ -95,10 +95,9 @@ lint: $(TOOLS)/buf
 	@test -z "$$(gofmt -l . | tee /dev/stderr)" || { echo "run gofmt -w on these files"; exit 1; }
 	go vet -tags system,knownbugs ./...
 	$(TOOLS)/staticcheck -tags system,knownbugs ./...
-	@rm -rf bin/generated && $(TOOLS)/buf generate -o bin/generated
-	@cd bin/generated && find . -type f | while read -r f; do \
+	@dir=$$(mktemp -d) && trap 'rm -rf "$$dir"' EXIT && $(TOOLS)/buf generate -o "$$dir" && cd "$$dir" && find . -type f | while read -r f; do \
 		cmp -s "$$f" "$(CURDIR)/$$f" || { echo "$$f is out of date: run make generate"; exit 1; }; \
-	done; status=$$?; rm -rf "$(CURDIR)/bin/generated"; exit $$status
+	done
 
 # The other modules, which are for Linux and have many dependencies.
 lint-modules: $(TOOLS)/buf

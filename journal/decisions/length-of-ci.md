@@ -94,7 +94,7 @@ The guess was that those storms mostly sleep. Under the race detector a third of
 
 | not done | why |
 | --- | --- |
-| Running the linters beside the tests | They write and remove `bin/generated`, and several tests walk the tree. |
+| Running the linters beside the tests | They compile, and so write to the disk that the storms sync. They also used to write and remove a folder in the tree, which other suites walk, and now use a temporary one. |
 | No second's sleep at the end of each `seam` command under the race detector | It would shorten the storms that run such commands, and so what they play. |
 | Two quick storms on one slot, or four jobs of real nodes | These are [the tests that have failed in a crowd](../bugs/bug-tests-on-a-crowded-machine.md). |
 
