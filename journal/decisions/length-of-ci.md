@@ -90,6 +90,9 @@ cores were busy, while compilers and simulations ran at the idle priority on the
 | `backup` and `backup-places` | 2.8 and 3.4 | one slot: they need not serve any amount, and took 133 and 243 s against 140 and 209 to 232 on two. Both passed again. |
 | `load`, `append-only`, `etcd-watch`, `merge-pause`, `archive`, `cards`, `expiry`, `elastic` and `five` | 2.4 to 3.3 | two slots, as before, and so does any new scenario |
 
+The tests that have failed for want of processors were also run once on one slot, which is half of what they get, with a filler on the same cores.
+`bank` made 4,477 transfers of the 1,000 that it needs, and the storm of links 37 of its 11. The backlog's test passed, and so did `TestProgressWhileFaultsLast` under the race detector.
+
 The guess was that those storms mostly sleep. Under the race detector a third of them nearly fill a slot.
 
 | not done | why |
@@ -97,5 +100,7 @@ The guess was that those storms mostly sleep. Under the race detector a third of
 | Running the linters beside the tests | They compile, and so write to the disk that the storms sync. They also used to write and remove a folder in the tree, which other suites walk, and now use a temporary one. |
 | No second's sleep at the end of each `seam` command under the race detector | It would shorten the storms that run such commands, and so what they play. |
 | Two quick storms on one slot, or four jobs of real nodes | These are [the tests that have failed in a crowd](../bugs/bug-tests-on-a-crowded-machine.md). |
+
+Together the model gives about 1,085 s for the jobs, and so just under 20 minutes with the compiling. **That is a forecast.** No whole run on a quiet machine had been timed when this was written.
 
 A filler gets no time on a machine that something else keeps busy, so its limit is 45 minutes. It is then late, and does not fail.
