@@ -40,6 +40,9 @@ func (h *SnapshotHeader) WellFormed() bool {
 // WellFormed reports whether the change has one part, all that applying it needs, and
 // nothing that this version does not know.
 func (c *Change) WellFormed() bool {
+	if c.onlyRecords() {
+		return true
+	}
 	parts := 0
 	c.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
 		if name := field.Name(); name != "generation" && (name != "convert" || c.Thaw == nil) && name != "parties" && name != "only_keys_differ" && name != "urgent" && name != "suspect" {
@@ -50,6 +53,18 @@ func (c *Change) WellFormed() bool {
 	return parts == 1 && understood(c) &&
 		(c.Restore == nil || c.Restore.Next != nil && c.Restore.Thresholds != nil) &&
 		(c.Split == nil || c.Split.Right != 0) && (c.Commit == nil || c.Commit.Right != nil && c.Commit.Freeze.wellFormed())
+}
+
+// onlyRecords knows, without reflection, the change that a reboot brings to every range of its store.
+func (c *Change) onlyRecords() bool {
+	if c.Record == nil {
+		return false
+	}
+	bare := Change{Generation: c.Generation, Record: new(Incarnations)}
+	for _, m := range c.Record.Members {
+		bare.Record.Members = append(bare.Record.Members, &Incarnations_Member{Replica: m.GetReplica(), Incarnation: m.GetIncarnation()})
+	}
+	return bare.SizeVT() == c.SizeVT()
 }
 
 // understood reports whether this version knows every field and every enum's value in a message.
