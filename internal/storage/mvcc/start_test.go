@@ -15,12 +15,13 @@ import (
 var (
 	startKeys   = flag.Int("start.keys", 2_000_000, "how many keys BenchmarkStart stores, of about 200 bytes each")
 	startInline = flag.Bool("start.inline", false, "keep their values in the tables")
+	startCache  = flag.Int64("start.cache", 384<<20, "the bytes of its cache")
 )
 
 // BenchmarkStart opens an engine of which the kernel has nothing in memory, and then digests it so.
 func BenchmarkStart(b *testing.B) {
 	dir, random, value := b.TempDir(), rand.NewChaCha8([32]byte{}), make([]byte, 175)
-	options := Options{CacheBytes: 384 << 20, MemTableBytes: 32 << 20, Go: inBackground, ValuesInTables: func() bool { return *startInline }}
+	options := Options{CacheBytes: *startCache, MemTableBytes: 32 << 20, Go: inBackground, ValuesInTables: func() bool { return *startInline }}
 	e := must(Open(vfs.Default, dir, options))
 	batch := e.NewBatch()
 	for i := range *startKeys {
