@@ -35,8 +35,8 @@ const (
 // that wait for an answer on it.
 //
 // Callers encode their requests straight into the next batch. The writer sends
-// whatever has gathered while it was busy, so batches grow with the load and no
-// request waits for a timer. A [Batch] does the writer's work itself.
+// whatever has gathered while it was busy, so batches grow with the load. A request
+// waits for a timer only if its node has a queue (linger.go). A [Batch] does the writer's work itself.
 type conn struct {
 	n      *node
 	ctx    context.Context
@@ -58,6 +58,7 @@ type conn struct {
 
 	questions questions
 	crowding  crowding
+	linger    linger
 	stopwatch stopwatch
 	hedges    hedges
 }
@@ -146,6 +147,7 @@ func (cn *conn) encode(field protowire.Number, m frame.Message, size int, sender
 	b = slices.Grow(b, size)[:len(b)+size]
 	_, _ = m.MarshalToSizedBufferVT(b) // cannot fail: the size is right
 	q.bytes = b
+	cn.linger.parts++
 	cn.watch.expect()
 }
 
@@ -247,11 +249,15 @@ func (cn *conn) flush() {
 	l := cn.link
 	defer l.sending.Unlock()
 	cn.mu.Lock()
+	if cn.holds() {
+		cn.mu.Unlock()
+		return
+	}
 	q, ping := cn.queue, cn.watch.takePing()
 	cn.queue, cn.woken, cn.sender = l.spare, false, nil
 	cn.mu.Unlock()
 	if ping {
-		l.send(nil)
+		l.add(nil)
 	}
 	start := 0
 	for _, end := range q.ends {
@@ -259,8 +265,9 @@ func (cn *conn) flush() {
 		start = end
 	}
 	if start < len(q.bytes) {
-		l.send(q.bytes[start:])
+		l.add(q.bytes[start:])
 	}
+	l.write()
 	if l.spare = (outbox{bytes: q.bytes[:0], ends: q.ends[:0]}); cap(q.bytes) > keptBytes {
 		l.spare = outbox{}
 	}

@@ -105,9 +105,15 @@ func (l *link) greet(mono func() time.Duration) (*arrival, time.Duration, error)
 // send runs under sending. It writes an encoded RequestBatch, and does not keep it. A failure is left to
 // receive, which learns the reason.
 func (l *link) send(batch []byte) {
+	l.add(batch)
+	l.write()
+}
+
+// add leaves a batch to the next write.
+func (l *link) add(batch []byte) {
 	l.batch.requests = batch
 	l.batch.Sequence++
-	l.write(frame.Batch, &l.batch)
+	l.out = frame.Batch.Append(l.out, &l.batch)
 	l.batch.requests = nil
 }
 
@@ -124,8 +130,10 @@ func (b *numberedBatch) MarshalToSizedBufferVT(buf []byte) (int, error) {
 	return n + copy(buf[len(buf)-n-len(b.requests):], b.requests), err
 }
 
-func (l *link) write(kind frame.Kind, m frame.Message) {
-	l.out = kind.Append(l.out, m)
+func (l *link) write() {
+	if len(l.out) == 0 {
+		return
+	}
 	_, _ = l.nc.Write(l.out)
 	if l.out = l.out[:0]; cap(l.out) > keptBytes {
 		l.out = nil
@@ -138,7 +146,8 @@ func (l *link) askRoutes(lifetime context.Context, req *seampb.RoutesRequest, an
 	defer l.sending.Unlock()
 	select {
 	case l.asked <- answer:
-		l.write(frame.Routes, req)
+		l.out = frame.Routes.Append(l.out, req)
+		l.write()
 	case <-lifetime.Done():
 	}
 }

@@ -92,6 +92,7 @@ func (cn *conn) heard(batch *arrival) {
 	w.owed, w.quiet = false, 0
 	if batch.Cluster != "" {
 		cn.timeAnswer(pingTag)
+		cn.linger.ponged(cn.n.c.clock.mono(), w.roundTrip)
 	}
 	if cn.n.slow.Load() != batch.Slow {
 		cn.n.slow.Store(batch.Slow)
@@ -134,6 +135,9 @@ func (cn *conn) check() {
 	cn.mu.Lock()
 	now := cn.n.c.clock.mono()
 	refused := cn.windows.age(now, now-cn.watch.checked)
+	if cn.n.c.config.Local == nil { // a node's own client has a coordinator's rounds
+		cn.linger.check(now, now-cn.watch.checked, cn.watch.roundTrip)
+	}
 	cn.watch.checked = now
 	calls, failure, reason := cn.inspect()
 	largest := 0

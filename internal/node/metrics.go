@@ -164,6 +164,7 @@ func (s scrape) server(srv *server.Server) {
 	s.counter("client_connections_dropped_total", "Connections closed because they held the most, made no progress, or were idle, while node.memory was short.", srv.Pool().Dropped())
 	s.gauge("client_held_bytes", "What clients' connections hold: messages that are arriving, gRPC calls, and unsent responses.", float64(srv.Pool().Used()))
 	s.counter("client_connections_refused_total", "Connections closed at once, because node.memory has room for no more.", m.TurnedAway.Load())
+	s.counter("client_rests_total", "Times that a client's connection was left unread for some milliseconds, to serve its requests together. It rises only while the node is short of processors.", m.Rests.Load())
 	s.gauge("client_streams", "Open streams from Go clients.", float64(m.Streams.Load()))
 	s.counter("requests_shed_total", "Requests refused for overload before they reached the store.", m.Overloaded.Load()+srv.Pool().Shed())
 	for kind, latencies := range map[string]*meter.Latencies{"read": &m.Reads, "write": &m.Writes, "step": &m.Steps} {

@@ -38,6 +38,7 @@ type intake struct {
 	pinged bool
 	// split is set once a group has been submitted, until the next are gathered.
 	split bool
+	pace  pace
 
 	// The rest is only memory to use again.
 	reads, writes []arena.Request
@@ -65,6 +66,7 @@ func (in *intake) run(conn batches) error {
 		if err != nil {
 			return err
 		}
+		in.rest()
 	}
 }
 
@@ -97,6 +99,8 @@ func (in *intake) submit(last bool) error {
 		st.mu.Lock()
 		st.holding, st.pinged = in.framed && last && !in.split && len(in.requests) <= readGroup, st.pinged || in.pinged
 		st.mu.Unlock()
+		in.pace.requests += len(in.requests)
+		in.pace.urgent = in.pace.urgent || !last || in.bytes >= groupBytes/2
 		in.witness()
 		in.sort()
 		st.submit(in.writes, true)
@@ -124,6 +128,9 @@ func (in *intake) sort() {
 				st.grant.Refused("write", errStep)
 			}
 			err = errStep
+		}
+		if req.Write.GetStep() != nil || req.Read.GetFix() != nil {
+			in.pace.urgent = true
 		}
 		doubted := st.grant.InDoubt() && needsJudgment(req.Request)
 		if isAction(req.Request) && (err != nil || !doubted) {

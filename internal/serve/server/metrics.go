@@ -18,6 +18,8 @@ type Metrics struct {
 	// Failed counts those that the store could not serve. A redirection is no failure.
 	Failed  atomic.Uint64
 	Streams atomic.Int64
+	// Rests counts the times that a stream was left unread, so that its requests would gather.
+	Rests atomic.Uint64
 	// Connections is how many clients have, and TurnedAway counts those that were one too many.
 	Connections atomic.Int64
 	TurnedAway  atomic.Uint64

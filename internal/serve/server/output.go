@@ -92,7 +92,7 @@ func (st *stream) encode(field protowire.Number, m frame.Message, size int, cost
 
 // wakeSender runs under mu.
 func (st *stream) wakeSender() {
-	if !st.woken && !st.holding {
+	if !st.woken && !st.holding && (st.rest == 0 || st.owed == 0 || len(st.full) > 0) {
 		st.woken = true
 		signal(st.wake)
 	}

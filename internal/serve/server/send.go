@@ -13,6 +13,7 @@ func (st *stream) answer(conn batches) error {
 	st.mu.Lock()
 	held, waiting := st.holding && st.ending == nil, st.pinged || st.queued()
 	st.holding = false
+	st.holdFor(0)
 	st.mu.Unlock()
 	switch {
 	case !waiting:

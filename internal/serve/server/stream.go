@@ -51,6 +51,9 @@ type stream struct {
 	ending   error // why no more requests are taken
 	ended    bool  // responses have nowhere to go
 	holding  bool  // the reader will see to the chunks, so the sender need not wake
+	// rest is set while answers are held for the reader's next turn (rest.go).
+	rest      time.Duration
+	restTimer *time.Timer
 
 	// sending guards the rest, and is held while responses are written.
 	sending sync.Mutex
