@@ -205,8 +205,11 @@ func (r *round) fix(c *Client, q question) {
 	ctx, cancel := context.WithTimeout(c.lifetime, fixWait)
 	defer cancel()
 	cut := func(spans []keys.Span) (pieces []keys.Span) {
-		for ct := (cutter{c: c, rest: spans[0], later: spans[1:]}); !ct.done; {
-			pieces = append(pieces, ct.next(ctx))
+		for _, span := range spans {
+			c.finder.checkRoutes(ctx, span, walkRoutes, false) // which its own node answers
+			for ct := (cutter{c: c, rest: span}); !ct.done; {
+				pieces = append(pieces, ct.next(ctx))
+			}
 		}
 		return pieces
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // Target is a cluster of Seam or of etcd, and the way to it.
@@ -43,7 +44,7 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 	} else if t.Etcd && cfg.Feed {
 		return nil, errors.New("a feed can be checked only with the native API")
 	}
-	lister := &lister{target: t}
+	lister := &lister{target: t, span: keys.Prefix([]byte(Prefix(cfg.Seed)))}
 	defer lister.close()
 	_, err := lister.IDs(ctx)
 	isSeam := status.Code(err) != codes.Unimplemented
@@ -92,11 +93,12 @@ type seamRanges struct {
 	*lister
 }
 
-// lister reads one node's directory, for as long as that node answers. Asking
+// lister reads a span's routes from one node, for as long as that node answers. Asking
 // the ranges themselves, as the client does, would wake them all each time.
 // It is not safe for concurrent use.
 type lister struct {
 	target Target
+	span   keys.Span
 	next   int
 	conn   *grpc.ClientConn
 }
@@ -149,7 +151,7 @@ func (l *lister) routes(ctx context.Context) (_ []*seampb.Route, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	resp, err := seampb.NewKVClient(l.conn).Routes(ctx, &seampb.RoutesRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	resp, err := seampb.NewKVClient(l.conn).Routes(ctx, &seampb.RoutesRequest{Start: l.span.Start, End: l.span.End}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	return resp.GetRoutes(), err
 }
 

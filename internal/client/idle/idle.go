@@ -11,6 +11,7 @@ package idle
 import (
 	"bytes"
 	"cmp"
+	"container/heap"
 	"slices"
 	"sort"
 
@@ -31,9 +32,9 @@ type Tally struct {
 	heard     []uint64
 	stretches map[name]*stretch
 	settled   []*stretch
-	// gap is the first key that none of the first so many settled stretches has.
-	gap     []byte
-	checked int
+	// gap is the first key that no settled stretch has, apart from those that are ahead.
+	gap   []byte
+	ahead byStart
 	// Ranges counts those of the stretches that were described, and Longest is the most that one answer had.
 	Ranges, Longest int
 	Thresholds      Thresholds
@@ -84,32 +85,33 @@ func (t *Tally) Take(answer *seampb.Idle) {
 		}
 		if !s.settled && 2*s.votes > len(said.Voters) && s.led == s.ranges { // a term has one leader, so none is counted twice
 			s.settled, t.settled = true, append(t.settled, s)
+			heap.Push(&t.ahead, s)
 		}
 	}
 }
 
 // Complete reports whether further answers could add nothing.
 func (t *Tally) Complete() bool {
-	if slices.ContainsFunc(t.settled[t.checked:], func(s *stretch) bool { return s.Contains(t.gap) }) {
-		t.sort()
-		for _, s := range t.settled {
-			if !s.Contains(t.gap) {
-				continue
-			} else if keys.CompareEnds(s.End, t.span.End) >= 0 {
-				return true
-			}
+	for len(t.ahead) > 0 && bytes.Compare(t.ahead[0].Start, t.gap) <= 0 {
+		if keys.CompareEnds(t.ahead[0].End, t.span.End) >= 0 {
+			return true
+		} else if s := heap.Pop(&t.ahead).(*stretch); s.Contains(t.gap) {
 			t.gap = s.End
 		}
 	}
-	t.checked = len(t.settled)
 	return false
 }
 
-func (t *Tally) sort() {
-	t.checked = 0
-	slices.SortFunc(t.settled, func(a, b *stretch) int {
-		return cmp.Or(bytes.Compare(a.Start, b.Start), keys.CompareEnds(a.End, b.End))
-	})
+// byStart is a heap.
+type byStart []*stretch
+
+func (h byStart) Len() int           { return len(h) }
+func (h byStart) Less(i, j int) bool { return bytes.Compare(h[i].Start, h[j].Start) < 0 }
+func (h byStart) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *byStart) Push(s any)        { *h = append(*h, s.(*stretch)) }
+func (h *byStart) Pop() (s any) {
+	s, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
+	return s
 }
 
 // A Run is keys that are all in idle ranges.
@@ -121,7 +123,9 @@ type Run struct {
 
 // Runs returns the idle parts of the span, in order. They do not overlap.
 func (t *Tally) Runs() (runs Runs) {
-	t.sort()
+	slices.SortFunc(t.settled, func(a, b *stretch) int {
+		return cmp.Or(bytes.Compare(a.Start, b.Start), keys.CompareEnds(a.End, b.End))
+	})
 	for _, s := range t.settled {
 		slices.SortFunc(s.busy, func(a, b keys.Span) int { return bytes.Compare(a.Start, b.Start) })
 		for _, part := range without(s.Intersect(t.span), s.busy) {
