@@ -62,6 +62,8 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		}
 		if store, _ := ctl.env.Cluster().Store(m.Store); pace.Far && desc.LeaderZone != "" && store.Zone == desc.LeaderZone {
 			member.Shed = 0 // the operator has asked for that distance
+		} else if m.Store == ctl.env.Store && ctl.idleAmongMany() {
+			member.Shed = 0
 		}
 		if m.Store != ctl.env.Store {
 			health := ctl.env.Peers.Health(m.Store)

@@ -19,6 +19,8 @@ const (
 	retryAtOnce = 5 * time.Millisecond
 	// A store with fewReplicas reconciles them together, as waking a worker for each would cost more than the work.
 	fewReplicas = 256
+	// manyReplicas are more than a slow store could hand over without becoming far slower.
+	manyReplicas = 1000
 )
 
 // ReconcileIn has the range reconciled within d: the leader compares it with what it should be,
@@ -83,6 +85,11 @@ func (ctl *Controller) leisure() time.Duration {
 		return 0
 	}
 	return ctl.env.Rush()
+}
+
+// idleAmongMany reports whether the range stays with a slow store, where it keeps nobody waiting. It leaves once it is used.
+func (ctl *Controller) idleAmongMany() bool {
+	return ctl.meter.Load() == 0 && (ctl.host.Held() > manyReplicas || ctl.env.Rush() > 0)
 }
 
 // transferCanWait keeps a store's idle leaders from moving faster than its peers can take them. Such transfers time out, and end in elections.
@@ -164,7 +171,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case ctl.checker.step():
 	case !splitWaits && state.Steady():
 		ctl.seekMerge()
-		return step.Action == placement.Stay && (ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 || ctl.leisure() > 0) && ctl.checker.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
+		return step.Action == placement.Stay && (ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 || ctl.idleAmongMany()) && ctl.checker.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
 	}
 	return false
 }
