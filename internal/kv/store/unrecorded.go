@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/seamkv/seam/internal/base/keys"
@@ -57,8 +56,11 @@ func (s *Store) UnrecordedAsFarAsKnown() int {
 	}
 	gaps := s.env.Directory.Gaps(keys.Span{Start: rest.from})
 	return rest.count(func(key []byte) (end []byte, ok bool) {
-		if i := slices.IndexFunc(gaps, func(gap keys.Span) bool { return gap.Contains(key) }); i >= 0 {
-			return gaps[i].End, true
+		for len(gaps) > 0 && !keys.Before(key, gaps[0].End) { // the keys only rise
+			gaps = gaps[1:]
+		}
+		if len(gaps) > 0 && gaps[0].Contains(key) {
+			return gaps[0].End, true
 		}
 		return s.recordedAt(key)
 	})
