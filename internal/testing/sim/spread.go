@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
@@ -52,9 +54,14 @@ func (w *transfers) payment() *seampb.Txn {
 	return txn
 }
 
+// In the hundred million seeds from firstSwitchingSeed, a coordinator begins and ceases to share while transactions are under way, as a node's does with its load.
+const firstSwitchingSeed, switchEvery = FirstSpreadSeed + 500_000_000, 20 * time.Millisecond
+
 // share has most transactions take add locks, if the cluster spreads them. Some wait for a busy key, and some are sent back.
 func (t *txnCall) share() {
-	if c := t.c; t.co.Shares || c.config.Spread && c.chance(0.9) {
+	if c := t.c; c.config.Spread && c.config.Seed/1e8 == firstSwitchingSeed/1e8 && c.chance(0.8) {
+		t.co.logic.Shares = (uint64(c.now/switchEvery)+t.co.id)%3 != 0
+	} else if t.co.Shares || c.config.Spread && c.chance(0.9) {
 		t.transaction.ShareKeys(t.co.Yields || c.config.Spread && c.chance(0.5))
 	}
 }

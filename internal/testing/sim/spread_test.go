@@ -22,6 +22,13 @@ func TestSeveralCoordinatorsInStorms(t *testing.T) {
 	}
 }
 
+func TestCoordinatorsThatBeginToShareAmidTheirTransactions(t *testing.T) {
+	t.Parallel()
+	if total := runSeeds(t, slices.Collect(Seeds(firstSwitchingSeed, 4)), false); total.Stores[addLocks] < 100 {
+		t.Errorf("there were only %d %s", total.Stores[addLocks], addLocks)
+	}
+}
+
 // startSharing returns a cluster whose keys "a", "fee" and "m" each hold 100, and some coordinators. Only the first waits for a contended key.
 func startSharing(t *testing.T, names ...string) (c *Cluster, all []*Coordinator) {
 	c = startStill("a", "fee", "m", "x")
