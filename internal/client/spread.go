@@ -16,6 +16,8 @@ const (
 	spreadLasts = time.Second
 	// A key counts as contended for shortestMark. That doubles each time that it is found so again soon after.
 	shortestMark, mostMarkDoublings = 100 * time.Millisecond, 4
+	// For probation after a renewed mark has run out, one transaction in probeOneIn tries its key.
+	probation, probeOneIn           = 400 * time.Millisecond, 16
 	// If over half of each sample have such a key, for crowdedFor, the first coordinator is the limit anyway.
 	// The others only get in its way, so the client rests from spreading. That lasts longer each time, up to spreadRest.
 	spreadSample, crowdedFor, spreadRest = 512, time.Second, time.Minute
@@ -75,7 +77,7 @@ func (s *spreading) suits(t *seampb.Txn, now time.Duration) bool {
 		if parts++; part.End != nil || parts > mostPartsSpread {
 			return false
 		}
-		marked = marked || marks != nil && int64(now) < marks.of(part.Key).Load()
+		marked = marked || marks != nil && s.keeps(time.Duration(marks.of(part.Key).Load()), now)
 	}
 	if marked {
 		s.marked.Add(1)
@@ -84,6 +86,11 @@ func (s *spreading) suits(t *seampb.Txn, now time.Duration) bool {
 		s.endSample(now)
 	}
 	return !marked
+}
+
+// keeps reports whether a mark keeps a transaction at the first coordinator. Each that is sent back has waited for several rounds, so few try.
+func (s *spreading) keeps(until, now time.Duration) bool {
+	return now < until || until&doublingsMask != 0 && now < until+probation && s.sampled.Load()%probeOneIn != 0
 }
 
 func (s *spreading) endSample(now time.Duration) {

@@ -24,7 +24,8 @@ func TestKeyThatIsContendedAgainIsKeptTogetherForLonger(t *testing.T) {
 		s.markContended(key, now)
 		s.markContended(key, now+time.Millisecond) // by another that was under way
 		now += times*shortestMark + time.Microsecond
-		if s.heed(now); s.suits(txn, now-time.Millisecond) || !s.suits(txn, now) {
+		probe := func(at time.Duration) bool { s.sampled.Store(0); return s.suits(txn, at) }
+		if s.heed(now); probe(now-time.Millisecond) || !probe(now) {
 			t.Errorf("mark %d does not last %v", i, times*shortestMark)
 		}
 	}
@@ -69,5 +70,25 @@ func TestRestFromSpreadingIsShortUnlessItsCauseLasts(t *testing.T) {
 			t.Errorf("rest %d lasts %v", i, rest)
 		}
 		now = time.Duration(s.restsUntil.Load())
+	}
+}
+
+func TestFewTransactionsTryAKeyThatWasContendedTwice(t *testing.T) {
+	var s spreading
+	hot, now := &seampb.Txn{RequestId: []byte("hot")}, time.Minute
+	s.markContended(hot.RequestId, now)
+	s.markContended(hot.RequestId, now+2*shortestMark)
+	now += 5 * shortestMark
+	for after, want := range map[time.Duration]int{0: 4, probation: 4 * probeOneIn} {
+		s.heed(now)
+		spread := 0
+		for range 4 * probeOneIn {
+			if s.suits(hot, now+after) {
+				spread++
+			}
+		}
+		if spread != want {
+			t.Errorf("after %v, %d were spread", after, spread)
+		}
 	}
 }
