@@ -113,12 +113,15 @@ func TestWhatNeedsAKeyAloneGetsATurnAmongAddLocks(t *testing.T) {
 func TestPaymentThatWaitsForASlowRangeKeepsNoFeeFromOthers(t *testing.T) {
 	t.Parallel()
 	c, all := startSharing(t, "X")
-	answered := keepTransacting(all[0], "fee")
-	c.RunFor(40 * time.Millisecond)
-	usual, slow := *answered, holding(c, "X lock m")
-	waiting := all[0].Transact(adding("fee", "m"), time.Minute, nil)
-	if c.RunFor(40 * time.Millisecond); slow.Held() != 1 || *answered-usual < usual*3/4 {
-		t.Errorf("%d fees were taken beside it, against %d before", *answered-usual, usual)
+	c.RunFor(20 * time.Millisecond)
+	slow := holding(c, "X lock m")
+	waiting, answered := all[0].Transact(adding("fee", "m"), time.Minute, nil), 0
+	for range 12 { // it stands back soon after this
+		all[0].Transact(adding("fee"), time.Minute, func(*seampb.Response) { answered++ })
+		c.RunFor(4 * time.Millisecond)
+	}
+	if slow.Held() != 1 || answered < 9 {
+		t.Errorf("%d fees were taken beside it", answered)
 	}
 	if slow.Release(); waiting.Wait().Error != nil {
 		t.Error(waiting.Response)
@@ -130,15 +133,12 @@ func TestCrowdOfCreditsTakesTurnsWithOneWhoNeedsTheTotal(t *testing.T) {
 	t.Parallel()
 	c, all := startSharing(t, "X", "Y", "Z")
 	declined := 0
-	var again func(*seampb.Response)
-	again = func(*seampb.Response) {
-		declined++
-		c.After(0, func() { all[0].Transact(debit("fee", 1<<30), time.Minute, again) })
+	var again func()
+	again = func() {
+		all[0].Transact(debit("fee", 1<<30), time.Minute, func(*seampb.Response) { declined++ })
+		c.After(time.Millisecond, again)
 	}
-	for range 3 {
-		again(nil)
-		c.RunFor(time.Millisecond)
-	}
+	again()
 	for range 5 {
 		c.RunFor(20 * time.Millisecond)
 		var calls []*Call

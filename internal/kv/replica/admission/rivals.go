@@ -23,10 +23,11 @@ type rival struct {
 	waits bool
 }
 
-// keepsOut reports whether one of a list's locks must wait for the rival's turn. One that could share the key with it need not.
+// keepsOut reports whether one of a list's locks must wait for the rival's turn. A credit that could share the key with it need not.
+// A debit must, since its lock may turn out to be exclusive.
 func (r *rival) keepsOut(list []byte) bool {
 	for l := range steps.Locks(list) {
-		if l.Meets(r.Extent) && (l.Flags&r.Flags&steps.Adds == 0 || l.Sequencer != r.Sequencer) {
+		if l.Meets(r.Extent) && (l.Flags&r.Flags&steps.Adds == 0 || l.Sequencer != r.Sequencer || l.Allowance > 0 || l.Floor != steps.NoFloor) {
 			return true
 		}
 	}

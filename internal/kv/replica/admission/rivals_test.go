@@ -24,13 +24,14 @@ func TestTurnOfOneThatSoonGivesUpEndsWithItsAsking(t *testing.T) {
 
 func TestOneThatWaitsToAddKeepsOutOnlyThoseWhoCouldNotShare(t *testing.T) {
 	lock := func(flags steps.Flags, sequencer uint64) steps.Lock {
-		return steps.Lock{Extent: steps.Extent{Key: []byte("fee")}, Flags: flags, Escrow: steps.Escrow{Sequencer: sequencer}}
+		return steps.Lock{Extent: steps.Extent{Key: []byte("fee")}, Flags: flags, Escrow: steps.Escrow{Sequencer: sequencer, Floor: steps.NoFloor}}
 	}
-	adds := lock(steps.Adds, 1)
+	adds, debits := lock(steps.Adds, 1), lock(steps.Adds, 1)
+	debits.Allowance = 1
 	for _, c := range []struct {
 		waiting, next steps.Lock
 		keptOut       bool
-	}{{adds, adds, false}, {adds, lock(steps.Adds, 2), true}, {adds, lock(0, 0), true}, {lock(0, 0), adds, true}, {lock(0, 0), lock(0, 0), true}} {
+	}{{adds, adds, false}, {debits, adds, false}, {adds, debits, true}, {adds, lock(steps.Adds, 2), true}, {adds, lock(0, 0), true}, {lock(0, 0), adds, true}, {lock(0, 0), lock(0, 0), true}} {
 		if r := (rival{Lock: c.waiting}); r.keepsOut(steps.AppendLock(nil, c.next)) != c.keptOut {
 			t.Errorf("%+v", c)
 		}
