@@ -17,7 +17,7 @@ const (
 	// A key counts as contended for shortestMark. That doubles each time that it is found so again soon after.
 	shortestMark, mostMarkDoublings = 100 * time.Millisecond, 4
 	// For probation after a renewed mark has run out, one transaction in probeOneIn tries its key.
-	probation, probeOneIn           = 400 * time.Millisecond, 16
+	probation, probeOneIn = 400 * time.Millisecond, 16
 	// If over half of each sample have such a key, for crowdedFor, the first coordinator is the limit anyway.
 	// The others only get in its way, so the client rests from spreading. That lasts longer each time, up to spreadRest.
 	spreadSample, crowdedFor, spreadRest = 512, time.Second, time.Minute
