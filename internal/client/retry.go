@@ -245,7 +245,7 @@ func (t *turns) attempt(k *call) {
 }
 
 func (t *turns) takeDue(now time.Duration) []*call {
-	due := t.reviews.take(&t.waiting, now, func(k *call, now time.Duration) bool { return k.expired(now) != nil })
+	due := t.reviews.take(&t.waiting, now, reviewEach, func(k *call, now time.Duration) bool { return k.expired(now) != nil })
 	if n := min(len(t.waiting), minWindow); t.paidAt < now+2*checkEvery {
 		due = append(due, t.waiting[:n]...)
 		clear(t.waiting[:n])

@@ -27,8 +27,9 @@ const (
 	maxHold = time.Second
 	// Transactions that are held go oldest first, if the node will have served them all within servedInTurn.
 	servedInTurn = 4 * time.Second
-	// Waiting calls are looked over after reviewEach for each of them, up to maxHold.
-	reviewEach = 20 * time.Microsecond
+	// Waiting calls are looked over after reviewEach for each of them, up to maxHold. Those that are held wait longer
+	// for that, since the oldest are seen at once, and a process may have a hundred connections that each hold thousands.
+	reviewEach, reviewEachHeld = 20 * time.Microsecond, 200 * time.Microsecond
 )
 
 // Each kind of request has a window of its own, so that writes which wait for a
@@ -162,7 +163,7 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 		for len(w.held) > 0 && w.held[0].heldTooLong(now) {
 			refused, w.held[0], w.held = append(refused, w.held[0]), nil, w.held[1:]
 		}
-		refused = append(refused, w.reviews.take(&w.held, now, (*call).heldTooLong)...)
+		refused = append(refused, w.reviews.take(&w.held, now, reviewEachHeld, (*call).heldTooLong)...)
 	}
 	return refused
 }
@@ -171,8 +172,8 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 type reviews struct{ last time.Duration }
 
 // take removes and returns the calls whose wait is over, if a review is due.
-func (r *reviews) take(calls *[]*call, now time.Duration, isOver func(*call, time.Duration) bool) (over []*call) {
-	if now-r.last < min(time.Duration(len(*calls))*reviewEach, maxHold) {
+func (r *reviews) take(calls *[]*call, now, each time.Duration, isOver func(*call, time.Duration) bool) (over []*call) {
+	if now-r.last < min(time.Duration(len(*calls))*each, maxHold) {
 		return nil
 	}
 	r.last, *calls = now, slices.DeleteFunc(*calls, func(k *call) bool {
