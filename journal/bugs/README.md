@@ -556,7 +556,7 @@ Some of these were limits that the manual or the journal had admitted.
 | [A node that restarted on the small side of a partition was ready](bug-ready-on-the-small-side.md) | |
 | [A connection's reader went on after it was relieved](bug-relieved-reader-read-on.md) | |
 | [A store was set aside though its damaged peers could not read its keys](bug-set-aside-beside-damaged-peers.md) | |
-| [Slow watchers kept every turn at a large revision](bug-slow-watchers-hold-the-turns.md) | `slow-watchers-hold-the-turns` |
+| [Slow watchers kept every turn at a large revision](bug-slow-watchers-hold-the-turns.md) | |
 | [Progress just before a large revision was printed as that revision](bug-progress-rounded-up.md) | |
 | [Java's `HttpURLConnection` and wget paid twice](bug-java-and-wget-paid-twice.md) | |
 | [Most libraries got a new TLS connection for each payment](https-closed-each-connection.md) | |
@@ -624,3 +624,4 @@ Some of these were limits that the manual or the journal had admitted.
 | [After one long sync, a dead coordinator kept its locks for three times as long](dead-coordinator-after-a-long-sync.md) | |
 | [The first archival had a node rewrite its whole store](reclaim-rewrote-the-store.md) | |
 | [On crowded cores a count of every range outlasts 2 s, while status sees nothing wrong](slow-count-beside-a-calm-status.md) | |
+| [A crowd of large scans got few answers, and status missed it](crowd-of-scans-read-in-vain.md) | |

@@ -12,3 +12,5 @@ It starts from a full backup that is older than the first delete, and refuses if
 **The cost.** It reads the prefix's changes twice. Backups that are all full have no changes, so what was written and deleted between two of them is in neither.
 
 **The tests.** `TestOneRestoreUndoesADeleteBesideWriters` and `TestDeletedKeysHaveTheValuesThatTheyLost`.
+
+**Beside a lost range** it refused every time since the loss, since it read no partial manifests. It now goes on with those that have all of the prefix, as a plain restore of a prefix does. The test is `TestDeletedKeysAreFoundBesideALostRange`.

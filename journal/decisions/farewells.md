@@ -195,10 +195,16 @@ The first version asked for a whole third zone to have stopped. A test of 2,400 
 
 **What is left** is the limit of three nodes in another form. With two zones, or with a third that has a single node, some node has most of its possible keepers in one zone, and is the first to stop.
 
-## Why three or four nodes cannot do better
+## Why three nodes cannot do better
 
 C has stopped cleanly, and B stops next. If B is to reboot and go on with A alone, it must leave a token with A and give up its counter. If this is a full stop and A never returns, B must go on with C alone, by its counter.
 It cannot have both: B could go on beside C, and an image of its stop then beside A. Only the operator knows which is meant, and `seam node may-stop` refuses the first.
+
+**This was claimed for four nodes too, and wrongly.** There B has two peers left, and since half suffice at home, it can take both as keepers. A reboot then needs the two, and a restart either one, so no full stop is the worse for it.
+It now does so beside a fellow that is away, unless the two share another zone or machine. The model had already searched two keepers.
+
+**A power cut beside a dead node** is a choice, and no impossibility. While B is silent, A may only be cut off, and commit with it. If B then returns on an old disk, C sees just what it sees after an honest reboot.
+So they may go on only if A was dropped beforehand, and three nodes could do that. They do not until a successor has joined, since two live nodes of three would then no longer always serve. With an empty disk in A's place, a power cut during the refill stopped nothing.
 
 ## Can the early drop's price be removed?
 
@@ -214,4 +220,8 @@ Both have the cause that was known: A and B may commit though one of them is unp
 - **A bystander.** A quorum of the two that needs an unproven word must first be noted by some other store, and the lone survivor must hear from every store. That still needs the operator, and a mark in the descriptor that outlasts splits.
 - **A witness.** The successor votes from the start, with a log and no data. The range then never has two voters, and needs neither the drop nor an operator. This is the better design, and a new kind of replica.
 
-So the price stays, as does the simulator's excuse for it. `node.drop-after` chooses between the two risks.
+So the price stays, and `node.drop-after` chooses between the two risks. In three runs each under load, the drop took the ranges that a power cut stopped from 22 of 22 to 0 of 20, and those that a second loss stopped from 0 of 18 to 23 of 23.
+
+**The simulator's excuse now lapses** once the range has had five calm seconds in which to get a third voter. In 400 seeds, 15 ranges were still short after half a second of such calm, 4 after 1.5 s, and one after 2 s. That one, in a rehearsal, was still short at 5 s, and was not traced. No seed needed the lapsed excuse.
+
+Not to drop a node that had stopped cleanly would narrow the window itself, since that one is likely to return. It was not built: a power cut is some thirty times as likely as a death, and would then stop ranges for as long as the repair took.

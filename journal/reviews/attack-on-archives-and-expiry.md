@@ -10,7 +10,7 @@ A model that wrote none of these read their code, and used the commands on clust
 | [An empty bound let every key expire](../bugs/expiry-of-an-empty-bound.md) | reading | fixed |
 | [An import of an archive gave a key's oldest value](../bugs/archive-imported-oldest-first.md) | the manual's recipe | fixed |
 | The manual let a reader create its cursor at each start. One that has expired then begins anew, and a reader that resumes from it skips changes with no error. | reading | The advice is corrected, and the answer now says whether the cursor is new. |
-| `restore --prefix --deleted-from` does not read partial manifests. It says that the backup ends earlier. | a run | a known issue |
+| `restore --prefix --deleted-from` does not read partial manifests. It says that the backup ends earlier. | a run | [fixed](../bugs/bug-undelete-from-a-backup.md) |
 | `restore --prefix` does not print the time that it took, which for a lost range is that of the loss. | a run | left |
 
 ## What held

@@ -2177,3 +2177,27 @@ That is true to its promise, but less than it could do: the key's last put was i
 | `TestArchivedManifestIsJudgedByItsName` | Its two rows now give the cluster a record of the oldest manifest. A third has none, and must be refused. | It required a new job to accept an archived manifest that nothing vouched for, behind an archived one of its own. That is just what [a lost race](../bugs/race-vouched-for-its-rival.md) leaves. |
 | The standby's storms | The reads and deletes that follow the opening now fail the run if they get an error. | An error read as an absent key, which is what the check wanted to see. |
 | `TestMarksServeOnlyTheKeysThatWereRead` | Unchanged, but two of its mutants now name `TestMarksOfOneHalfServeNoOtherKeys`. | A span that has grown now has another expiry's ID, which hid them. |
+
+## Overload within its driver's reach, and a shorter excuse
+
+Their author changed these, and no second reader has judged them yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The scenario `overload` | Before it finds the peak, it adds busy loops to the nodes' core until three times what they serve is within 30,000 requests a second for each other core. The driver then keeps off that core. Its limits, timing and workload are the same, and the flood is still played once. | It had no verdict on four or eight cores. With enough cores it adds no loop. With few, the flood is as many times the peak, but smaller in itself. |
+| The simulator's `lostOneOfTwo` | Stricter. A drop excuses nothing once its two survivors have been untroubled for 5 s, together with the dropped store or with all the others. | It also excused a range that had every chance to get a third voter, and had not taken it. |
+| `TestAFullStopOutlastsAZoneOrAMachine` | Stricter. It plays 300 more orders in which every store is a fellow, so that two keepers are taken. | |
+| The two tests of `slow-watchers-hold-the-turns` | They lose their mark, and are otherwise the same. | The bug is fixed. |
+
+`overload` was traced with the seed 398717728, once in each form. The driver's lag must stay under 250 ms.
+
+| cores | busy loops | the driver | offered, ops/s | lag's p99, ms | share of the peak; of its writes | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4, beside another test | 0 | on any core | 380,000 | 2,222 | 52%; 53% | **failed** |
+| 4, beside a build | 5 | on any core | 204,000 | 2,486 | 97%; 104% | **failed** |
+| 4, with a profile and shorter peaks | 5 | on any core | 204,000 | 1,103 | 87%; 82% | **failed** |
+| 4 | 5 | kept off | 164,000 | 557 | 108%; 115% | **failed** |
+| 4 | 24, as fitted | kept off | 57,000 | 22 | 122%; 125% | passed |
+| 16 quiet ones | 0, as fitted | kept off | 303,000 | 16 | 103%; 88% | passed |
+
+By the profile, the driver spends 11 µs on each request that it offers, two fifths of that on those which it holds and then fails. So three cores can offer about 1.3 times what the nodes serve on a whole one. A fixed number of loops was tried first, and was too few.

@@ -227,12 +227,13 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P197 | The programs in `examples/` never pay twice, even after `request.keep`. | *`TestNoExamplePaysAgainOnceItsIDIsForgotten`* |
 | P292 | `seam node may-stop` succeeds only if each of the node's ranges goes on without it. | *`TestNodeMayStopOnlyOnceADeadFellowIsReplaced`*, *`TestStatefulSet`* |
 | P293 | After the loss of any two of five or more machines, settings change, a bystander can be drained, and a new node gets ready. | *`TestLostRangeHoldsUpNoBystander`* |
+| P487 | Once transactions have been spread for ten seconds, and their homes have grown, the loss of any two of five or more machines leaves no add lock on a healthy account. | *`TestBusyHomeOutlastsAnyTwoMachines`*; from outside: [runs by hand](../decisions/second-failures.md#homes-under-load) |
 | P485 | Beside a range with no majority, a running node that holds none of its replicas can be removed, and no other can. | *`TestARangeThatDoesNotAnswerHoldsUpOnlyTheRemovalOfThoseThatMayBeInIt`* |
 | P294 | A distant zone leads the spans whose policy names it. A zone that is away is not copied for twelve times `node.dead-after`. | *`TestDistantRegionLeadsOnlyIfAskedAndWell`*, *`TestRegionThatIsAwayIsNotCopied`* |
 | P276 | `range.max-bytes` holds among any number of ranges if it is set. Consistency checks read under 20 MB a second on a node. | *`TestRangesGrowWithTheirNumberUnlessTheLimitIsSet`*, *`TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns`*. No run has had such a node. |
 | P486 | Beyond 10,000 replicas on a node, a range that a caller asks for elects its leader before the idle ones. | *`TestIdleRangesFailOverInTurnUnlessTheyAreWanted`* |
 | P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | `expiry`; *`TestStormsWithExpiry`*, *`TestKeysExpireAndNeverEarly`*, *`TestNoKeyAgesByALeapOfTheClock`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
-| P482 | Keys expire however often nodes restart. Those that are there when a policy is set, or are restored, count as written then. | `expiry`, which is not in the script; *`TestKeysExpireThroughRestartsAndNeverEarly`*, *`TestAgesOutlastRestarts`* |
+| P482 | Keys expire however often nodes restart. Those that are there when a policy is set, or are restored, count as written then. | `expiry`; *`TestKeysExpireThroughRestartsAndNeverEarly`*, *`TestAgesOutlastRestarts`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
 | P305 | `seam certs list` shows each certificate once, with its true state. A node warns before a caller's certificate expires. | *`TestListShowsEachCertificateOnceEvenIfItsFolderIsGone`*, *`TestCallerCountsUntilItRenewsOrStaysAwayOrIsRevoked`* |
 | P385 | An append-only certificate creates and reads under its prefix, and never changes or deletes there, through any API. Of racing puts one succeeds, and a repeat gets its first answer. No node of 0.3 takes it for more. | `append-only`; *`TestAppendOnlyPutsCreateOnce`*, *`TestAppendOnlyEntriesNeverChange`*, *`TestAppendOnlyIsNeverTakenForMore`* |
