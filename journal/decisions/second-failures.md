@@ -25,8 +25,28 @@ A session whose home is lost keeps its keys locked, and at light load one coordi
 | **The first range's leader coordinates, and keeps its home there** | Chosen. It is an order of preference, on which no answer depends. |
 
 With the coordinator among two destroyed nodes, payments went on in three runs of three. The coordinator now changes whenever that range's leader does.
-Under load the other coordinators still have homes of three. A lost one keeps only add locks, which stop no payment but do stop an exact read of those accounts.
 A session that is busy keeps the home that it has, so one that began before its node led the first range is no safer.
+
+## Homes under load
+
+Under load every node coordinates, and the others' homes had three replicas. This entry used to say that a lost one stops no payment, since it keeps only add locks. That holds only for a while.
+Every later add to the account is deferred behind that lock (R62), and a range keeps about 130,000 of those. Among twelve nodes, two lost machines left three such locks on the fee account in one run, and two in another.
+At 1,500 payments a second, the median rose from 18 to 40 ms in the first minute.
+
+| option | |
+| --- | --- |
+| All homes in the first range | Every batch would pass through one log, which is what spreading is there to avoid. |
+| Fold the deferred adds, and add the doubtful ones later | A read of the past would then show half of a transaction. |
+| Advise five replicas for all | That is the advice from 30 machines on, and it takes two thirds more disk. |
+| **A range that has decided batches with add locks for 10 s takes five replicas** | Chosen. It is one more reason in `takePolicy`, and nothing new is stored or sent. |
+
+The objection above was that homes change by the second. They do not under load: a busy session keeps its home, even when another node comes to lead that. Among twelve nodes, twelve ranges grew.
+A new leader sees the batches in the range's state, and so keeps the five. The range shrinks after eight times `range.merge-after` with no such batch.
+
+**The cost** is two more copies of one range for each node, and of each Commit. Nine nodes on four crowded cores took 1,161 and 1,222 µs for a transfer with it, and 1,224 and 1,220 without, so it was lost in the noise.
+A home counts as under-replicated while it grows, and does not merge. The first version also kept a node from leaving a cluster of five.
+
+**What is left** is the first ten seconds and the time of the copies, also after a coordinator has restarted.
 
 ## When a node may stop
 
@@ -46,5 +66,8 @@ A store was avoided if its round trips were long beside its peers', so `--leader
 | **Avoid it as before, and excuse it in its own zone while its round trips are near the shortest that it has had** | Chosen. |
 
 Leaders now reach the distant region in 1.3 s. A node that starts with a slow link passes for far. Status still calls a distant node avoided.
+
+A transfer from the leaders' region had measured 19 ms on four crowded cores. On five quiet ones it took 9.9 to 10.3 ms in three runs, with no change to the code. Its three commits need 6 ms of round trips.
+At 1,000 skewed transfers a second it took 14.0, 14.6 and 15.3 ms, since each then also waits for the round before.
 
 A region that was away for 30 s, at `node.dead-after=5s`, cost no snapshot. Before, all 26 ranges were rebuilt and then moved back.
