@@ -223,8 +223,9 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
 | [scale](runs/scale.md) | What broke at 300 servers, and at 1,000? |
 | [where-the-time-goes-on-one-machine](runs/where-the-time-goes-on-one-machine.md) | At 550,000 ops/s on three nodes, which stages do the typical and the slowest requests wait in? |
+| [half-a-million-ranges](runs/half-a-million-ranges.md) | Does the whole job hold on 300 servers at its real size? |
 | [where-the-time-goes-in-a-fleet](runs/where-the-time-goes-in-a-fleet.md) | On 306 servers, what are the machines doing, and how far is that from their limit? |
-| [fleet-again](runs/fleet-again.md) | What did the fleet measure on the final code? |
+| [fleet-again](runs/fleet-again.md) | What did the fleet measure before 0.2? |
 | [fleet](runs/fleet.md) | What does the main job cost on hundreds of servers, and how much of that is the machines? |
 | [promise-checks](runs/promise-checks.md) | What did each check of the promises from outside find? |
 | [promise-verdicts](runs/promise-verdicts.md) | Which of the promises of ef3e152a held on real processes, one by one? |

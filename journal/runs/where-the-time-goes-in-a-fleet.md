@@ -88,4 +88,4 @@ The hosts of the 18 were also far more crowded than those of the three, and a bu
 
 It had 48 drivers, on 48dc7bcf. Ten of the 150 machines could not be reached by their peers, and the programs could not be copied to them at first. The floor did not run, 303 servers joined, and traffic had not begun 220 s after the drivers started.
 No logs were kept, so it is not shown that the machines alone were to blame. The steps had been queued together, and so went on for 17 minutes after the first had failed. It cost about 200 core-hours. Look at each step's result before starting the next.
-Question 4 is still open.
+[The third run](half-a-million-ranges.md) met a stall of splits that would explain it, and has what there is of an answer to question 4.
