@@ -75,3 +75,22 @@ func TestOverworkedLeaderHurriesForAFollowerThatItNeeds(t *testing.T) {
 		t.Errorf("catching up took %v", took)
 	}
 }
+
+func TestOnlyABusyWorkerWithShortWaitsRestsLongerAfterOldEntries(t *testing.T) {
+	const worked = maxReplayed * replayCost
+	rest := func(pressure time.Duration, busy, hurried bool) time.Duration {
+		var r replays
+		if r.resume(0, pressure, busy); hurried {
+			r.hurryUntil = hurryFor
+		}
+		r.allowance = 0
+		r.resume(worked, pressure, busy)
+		return r.restUntil
+	}
+	if idle, busy, hurried := rest(2*time.Millisecond, false, false), rest(2*time.Millisecond, true, false), rest(2*time.Millisecond, true, true); idle != 0 || busy != 7*worked || hurried != 0 {
+		t.Errorf("after %v of work, an idle worker rests for %v, a busy one for %v, and a hurried one for %v", worked, idle, busy, hurried)
+	}
+	if idle, busy := rest(time.Second, false, false), rest(time.Second, true, false); idle != busy {
+		t.Errorf("under an overload, a worker rests for %v, or for %v if it is busy", idle, busy)
+	}
+}
