@@ -81,7 +81,7 @@ start_postgres() {
 
 # ticks sums the CPU time of the servers and of their children, in hundredths of a second.
 ticks() {
-	for pid in "${pids[@]}" $(pgrep -P "$(IFS=,; echo "${pids[*]}")"); do cat "/proc/$pid/stat" || true; done |
+	for pid in "${pids[@]}" $(pgrep -P "$(IFS=,; echo "${pids[*]}")"); do cat "/proc/$pid/stat" 2>/dev/null || true; done |
 		sed 's/.*) //' | awk '{ sum += $12 + $13 + $14 + $15 } END { print sum }'
 }
 
