@@ -97,8 +97,6 @@ type Config struct {
 	OnEarlyDrop func(from *seampb.Descriptor, store uint64)
 	// watchReads is for a real clock. Pebble's goroutines, which read too, keep no simulated time.
 	watchReads bool
-	// sleep is likewise nil in a simulation.
-	sleep func(time.Duration)
 	// Uncached is for simulations. It says whether reading a key, or the log if that is nil, would wait for the disk.
 	Uncached func(key []byte) bool
 }

@@ -74,13 +74,6 @@ func (l *logWriter) flush() {
 	}
 }
 
-// giveWay holds up a writer of tables for about two syncs, if the log is in one. So the busier the log, the more evenly they write.
-func (l *logWriter) giveWay(sleep func(time.Duration)) {
-	if sleep != nil && l.busySince.Load() != 0 {
-		sleep(time.Millisecond)
-	}
-}
-
 func (l *logWriter) synced(sequence uint64) {
 	l.store.testify(sequence)
 	if since := l.busySince.Load(); since != 0 {

@@ -129,7 +129,6 @@ func (s *opening) openFiles(cfg Config, random *rand.Rand) (err error) {
 	s.env.Engine, err = mvcc.Open(s.disks.engine, cfg.FS.PathJoin(cfg.Dir, StateFolder), mvcc.Options{
 		CacheBytes: plan.EngineCache, MemTableBytes: cfg.memTableBytes(), Logger: s.env.Logger, Fatal: s.fail, Damaged: s.noteDamage,
 		Go:       func(work func()) { s.runtime.Go(TaskDrain, work) },
-		Rest:     func() { s.logWriter.giveWay(cfg.sleep) },
 		KeepFree: reserve * 3 / 8, // less than an exhausted disk has
 		// A smaller store would free too little to matter, and may be one of many on its disk.
 		BallastFrom: min(cfg.DiskBytes/16, 4*reserve),

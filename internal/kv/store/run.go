@@ -19,7 +19,7 @@ func Start(cfg Config) (*Running, error) {
 	for range max(cfg.Workers, 1) + 1 {
 		m.wakes = append(m.wakes, make(chan struct{}, 1))
 	}
-	cfg.Runtime, cfg.watchReads, cfg.sleep = m, true, time.Sleep
+	cfg.Runtime, cfg.watchReads = m, true
 	s, err := Open(cfg)
 	if err != nil {
 		return nil, err

@@ -21,8 +21,6 @@ type Space struct {
 	KeepFree func() int64
 	// Admit is asked before each table that one writes, while Pebble holds no lock. Its error fails the compaction.
 	Admit func() error
-	// Pace is called likewise before each piece of such a table.
-	Pace func()
 }
 
 // spaceFS fails a compaction, which Pebble tries again, once the disk is nearly full.
@@ -87,9 +85,6 @@ func (f *compactionOutput) Write(p []byte) (int, error) {
 			return 0, err
 		}
 		f.unchecked = 0
-	}
-	if len(p) >= WriteBytes/2 {
-		f.fs.room.Pace()
 	}
 	return f.File.Write(p)
 }

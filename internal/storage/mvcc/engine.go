@@ -44,8 +44,6 @@ type Options struct {
 	// Go runs work in the background. Nobody waits for it to
 	// begin. By default the caller does the work.
 	Go func(work func())
-	// Rest, if it is set, may hold up a flush or a compaction for a moment, to leave the disk to others.
-	Rest func()
 	// Vouched is what Durable returned in an earlier run. An engine that has not got that
 	// far is damaged, though it would look like one whose tail a crash has torn.
 	Vouched uint64

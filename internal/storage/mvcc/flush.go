@@ -29,8 +29,6 @@ func (e *Engine) newTablePath(n int) string {
 type flusher struct {
 	// mu is held across each ingest, so they come one at a time.
 	mu sync.Mutex
-	// awaited counts those who hold that, or wait for it, and have callers waiting.
-	awaited atomic.Int32
 	// cuts is where the last flush began its tables. Level 0 is cheaper to compact if the next does the same.
 	cuts [][]byte
 	// fleeting has the fleeting keys that the tables hold.
@@ -57,12 +55,8 @@ func (e *Engine) flushSealed() error {
 }
 
 func (e *Engine) lockFlusher() (unlock func()) {
-	e.flusher.awaited.Add(1)
 	e.flusher.mu.Lock()
-	return func() {
-		e.flusher.mu.Unlock()
-		e.flusher.awaited.Add(-1)
-	}
+	return e.flusher.mu.Unlock
 }
 
 // flush puts all that is committed in tables.
@@ -170,8 +164,6 @@ type flushJob struct {
 	// last is the key that was last added. A table that went on from there to far would lie over much that it has nothing for.
 	last, far []byte
 	run       run
-	// It has passed so many bytes of the buffer, and had passed so many when it last considered a rest.
-	passed, rested int
 }
 
 func (f *flushJob) write() error {
@@ -182,7 +174,6 @@ func (f *flushJob) write() error {
 	c, receipted := &f.cursor, false
 	for c.Seek(nil); err == nil && (c.Key != nil || !receipted); {
 		if receipted || c.Key != nil && c.Key[0] == dataPrefix {
-			f.pace(int(c.Current().Size()))
 			err = f.add(c.Current())
 			c.Step()
 		} else if receipted, err = true, f.cutBefore([]byte{valuesPrefix}); err == nil {

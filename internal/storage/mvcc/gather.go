@@ -151,7 +151,7 @@ func (g *gathering) runIfDue(ctx context.Context, written int64) error {
 	pressed := g.e.space.lacks(pressedBelow)
 	if guess := g.e.opts.MemTableBytes / 8; g.unsure.Load() > 0 { // so a tally comes in the end, and the later the more it costs
 		if !quiet && !pressed {
-			guess /= 16
+			guess /= 64
 		}
 		g.noteDeleted(guess, true)
 	}
@@ -412,8 +412,7 @@ type piece struct {
 }
 
 func (p *piece) ingestsNow() uint64 {
-	p.e.flusher.mu.Lock()
-	defer p.e.flusher.mu.Unlock()
+	defer p.e.lockFlusher()()
 	return p.e.receipts.ingests
 }
 

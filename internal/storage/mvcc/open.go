@@ -24,7 +24,7 @@ func newEngine(disk vfs.FS, dir string, key enginefs.EngineID, opts Options) *En
 	e := &Engine{disk: salted, dir: dir, key: key, opts: opts, failure: enginefs.NewFailure(opts.Fatal)}
 	e.gathering.e, e.packs.e, e.receipts.e = e, e, e
 	e.space = space{e: e, opts: &e.opts, disk: disk, dir: dir}
-	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Space{KeepFree: e.space.keepFree, Admit: e.space.admitCompaction, Pace: e.space.paceCompaction}, e.failure), make(chan struct{})
+	e.fs, e.wedged = enginefs.New(disk, dir, key, enginefs.Space{KeepFree: e.space.keepFree, Admit: e.space.admitCompaction}, e.failure), make(chan struct{})
 	e.tuning, e.behind.opts = e.pebbleOptions(), &e.opts
 	e.tables = pointread.NewTables(pointread.TablesConfig{
 		FS: disk, Dir: dir, EngineID: key, Options: e.tuning, TimestampOf: timestampOf, Damaged: func(err error) { _ = e.failure.Met(err) },

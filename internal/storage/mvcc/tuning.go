@@ -35,9 +35,6 @@ func (o Options) withDefaults() Options {
 	if o.Fatal == nil {
 		o.Fatal = func(error) {}
 	}
-	if o.Rest == nil {
-		o.Rest = func() {}
-	}
 	if o.Stamp == nil {
 		o.Stamp = func() uint64 { return 0 }
 	}

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// stepBytes are freed at a time, with a rest between. That is longer until a quarter of maxBacklog is waiting.
-	stepBytes      = 1 << 20
-	rest, longRest = 2 * time.Millisecond, 10 * time.Millisecond
+	// stepBytes are freed at a time, with a rest between.
+	stepBytes = 1 << 20
+	rest      = 2 * time.Millisecond
 	// closeTimeout is how long the file's last reader is given to close it.
 	closeTimeout = 3 * time.Second
 	// maxBacklog is the most space that may be waiting. Beyond it, or with the
@@ -104,15 +104,6 @@ func (fs *FS) shrink(d doomed) {
 		time.Sleep(closeTimeout / 100)
 	}
 	for size := d.size - stepBytes; size > 0 && fs.hasRoom(d.Name()) && d.Truncate(size) == nil && d.Sync() == nil; size -= stepBytes {
-		time.Sleep(fs.rest())
+		time.Sleep(rest)
 	}
-}
-
-func (fs *FS) rest() time.Duration {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if fs.backlog < maxBacklog/4 {
-		return longRest
-	}
-	return rest
 }
