@@ -107,3 +107,22 @@ func TestLargeClustersSplitRangesThatDwarfAStore(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsCountAloneAndWithLiveData(t *testing.T) {
+	usual := new(settings.Default())
+	grown := usual.Among(1 << 20)
+	for _, s := range []*settings.Settings{usual, grown} {
+		live, records := s.RangeLiveBytes(), MaxRecords(s)
+		for z, want := range map[Size]bool{
+			{Records: records}:                              false,
+			{Records: records + 1}:                          true,
+			{Live: live, Records: MaxLasting(s) - live}:     false,
+			{Live: live, Records: MaxLasting(s) - live + 1}: true,
+			{Live: MaxLasting(s) + 1}:                       false, // it splits for its live data
+		} {
+			if z.Overfull(s) != want {
+				t.Errorf("with ranges of %d bytes, %+v is overfull: %t", live, z, !want)
+			}
+		}
+	}
+}

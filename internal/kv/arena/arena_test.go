@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -111,9 +112,14 @@ func panics(f func()) (did bool) {
 
 func TestArenaIsReleasedOnlyOnce(t *testing.T) {
 	got, _ := Decode(encode(swap))
-	if got.Arena.retire(); !panics(got.Arena.retire) {
-		t.Error("it was released again")
-	}
+	got.Arena.retire()
+	defer func() {
+		// Wiping it again may panic too, but only by chance.
+		if why, _ := recover().(string); !strings.Contains(why, "released twice") {
+			t.Error("it was released again")
+		}
+	}()
+	got.Arena.retire()
 }
 
 func TestThoroughBuildShowsAUseAfterRelease(t *testing.T) {

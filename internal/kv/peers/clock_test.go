@@ -336,13 +336,20 @@ func TestStoresOfOneMachineHaveOneVote(t *testing.T) {
 
 // The batches that waited for it are as old as the pause.
 func TestStoreThatWakesCallsNoTrueTimeTheFuture(t *testing.T) {
-	for _, pause := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, time.Minute} {
+	for _, c := range []struct {
+		pause time.Duration
+		// A store that was delayed beforehand bears with old echoes, and so believes the words that have waited.
+		delayed bool
+	}{{1500 * time.Millisecond, false}, {3 * time.Second, false}, {time.Minute, false}, {1500 * time.Millisecond, true}, {3 * time.Second, true}} {
 		w := newWorld(0, 0, 0)
-		sleeper := w.stores[0]
+		sleeper, pause := w.stores[0], c.pause
+		if c.delayed {
+			sleeper.NoteDelay(maxDelay)
+		}
 		waiting := []*wire.Batch{nil, w.stores[1].Address(&wire.Batch{To: 1}), w.stores[2].Address(&wire.Batch{To: 1})}
 		sleeper.paused = true
 		w.run(pause)
-		sleeper.NoteDelay(pause) // so that it bears with old echoes
+		sleeper.NoteDelay(pause)
 		if _, sure := sleeper.Time(); sure {
 			t.Errorf("after %v it is sure of the time", pause)
 		}
@@ -354,6 +361,9 @@ func TestStoreThatWakesCallsNoTrueTimeTheFuture(t *testing.T) {
 			if sleeper.Future(int64(noon + w.now)) {
 				t.Errorf("after %v the present is in its future", pause)
 			}
+		}
+		if _, sure := sleeper.Time(); c.delayed && !sure {
+			t.Errorf("after %v it has not taken the words that waited", pause)
 		}
 		sleeper.paused = false
 		w.run(time.Second)

@@ -122,6 +122,21 @@ func testTracks(t *testing.T, rnd *rand.Rand) {
 	equal(t, deferred > 100 && e.flusher.count.Load() > 2, true)
 }
 
+// The power goes as soon as a buffer is in the tables, before any sync has brought the track further.
+func TestFlushedChangesHaveTheirRecord(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	e, track := openEngine(t, fs), NewTrack([]byte{Progress})
+	b := e.NewBatch()
+	check(t, b.Put([]byte("k"), Version{Timestamp: 1, Created: 1, Count: 1, Value: []byte("v")}))
+	b.SetProgress(track, []byte("1"), 1)
+	check(t, b.Commit())
+	check(t, e.flush())
+	after := openEngine(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	equal(t, must(after.Get([]byte("k"), never, Tombstones{})).GetVersion(), 1)
+	equal(t, metadata(t, after, ""), "p=1 ")
+	equal(t, track.Kept(), 1)
+}
+
 func TestOnlyQuietOrOverdueTracksAreLogged(t *testing.T) {
 	for name, c := range map[string]struct {
 		writes int

@@ -274,3 +274,20 @@ func TestReceiverWithASlowDiskHoldsOneChunkMore(t *testing.T) {
 		t.Errorf("%d bytes were sent and %d staged, and %d snapshots refused", l.sent, l.area.Bytes(), l.receiver.Refused.Load())
 	}
 }
+
+// R13
+func TestNoTimeoutTakesDataThatIsLentOut(t *testing.T) {
+	l := newLink(t, 1<<30, 1<<30)
+	l.staging = 2 * time.Second
+	l.offer(1, 100, ForVoter, nil)
+	if !l.run(time.Second, func() bool { return l.area.Bytes() > 0 && l.receiver.active[0].lent && l.sent > 0 }) {
+		t.Fatal("no chunk is being staged")
+	}
+	l.receiver.Lost(1)
+	if l.run(time.Second, func() bool { return l.area.Bytes() == 0 }) {
+		t.Fatal("the data was discarded while a chunk was being added to it")
+	}
+	if !l.run(time.Minute, l.has(1)) {
+		t.Error("the snapshot was never installed")
+	}
+}
