@@ -164,7 +164,8 @@ func TestGetIsNotAnsweredAtTheGrantOfAnAddLockThatJoinedAnother(t *testing.T) {
 	first, second := holding(c, "X commit"), holding(c, "Y commit")
 	all[0].Transact(adding("fee"), time.Minute, nil)
 	c.RunFor(20 * time.Millisecond)
-	get := c.Do(&seampb.Request{Read: &seampb.Read{Key: []byte("fee")}}, time.Minute, nil)
+	// It is asked once. A caller that had given up on its first attempt would not hear the wrong answer.
+	get := c.byID[c.clients.routes.Lookup([]byte("fee")).Leader].node.Ask(&seampb.Request{Read: &seampb.Read{Key: []byte("fee")}})
 	c.RunFor(200 * time.Millisecond) // the lock is overdue, so the get's claim has lapsed
 	all[1].Transact(adding("fee"), time.Minute, nil)
 	c.RunFor(20 * time.Millisecond)
