@@ -9,7 +9,7 @@ import (
 // listEvery is no shorter because a listing of 8,000 ranges takes a node, and the driver, 20 ms of a core.
 const listEvery = 5 * time.Second
 
-// mergeCounter counts a cluster's merges. Each merge ends one range, nothing else
+// mergeCounter counts the merges among the ledger's ranges. Each merge ends one range, nothing else
 // does, and IDs are never reused; so the count is the IDs once seen and now
 // gone. Unlike the nodes' counters this survives restarts. It misses only a
 // range that comes and goes between two listings. A nil mergeCounter counts nothing.

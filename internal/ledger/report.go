@@ -24,7 +24,7 @@ type Report struct {
 	// those that failed. It is nil if no source is, as through the etcd API.
 	FollowerReadsByFollowers *float64 `json:"follower_reads_by_followers"`
 	Answers                  Answers  `json:"follower_read_answers"`
-	// Merges counts the whole cluster's during the traffic. MergesAsked of them
+	// Merges counts those among the ledger's ranges during the traffic. MergesAsked of them
 	// did not come by themselves within Config.MergeAfter.
 	Merges      int   `json:"merges"`
 	MergesAsked int64 `json:"merges_asked"`

@@ -35,7 +35,7 @@ type Ranges interface {
 	Split(ctx context.Context, key []byte) error
 	// Join removes the boundary at key, and reports whether there was one.
 	Join(ctx context.Context, key []byte) (found bool, err error)
-	// IDs returns the IDs of all the ranges.
+	// IDs returns the IDs of the ranges that hold the ledger. Only a merge makes one go.
 	IDs(ctx context.Context) ([]uint64, error)
 }
 

@@ -44,7 +44,7 @@ func (t Target) Run(ctx context.Context, cfg Config) (*Report, error) {
 	} else if t.Etcd && cfg.Feed {
 		return nil, errors.New("a feed can be checked only with the native API")
 	}
-	lister := &lister{target: t, span: keys.Prefix([]byte(Prefix(cfg.Seed)))}
+	lister := t.listerOf(cfg.Seed)
 	defer lister.close()
 	_, err := lister.IDs(ctx)
 	isSeam := status.Code(err) != codes.Unimplemented
@@ -103,6 +103,10 @@ type lister struct {
 	conn   *grpc.ClientConn
 }
 
+func (t Target) listerOf(seed uint64) *lister {
+	return &lister{target: t, span: keys.Prefix([]byte(Prefix(seed)))}
+}
+
 // IDs is for Ranges.
 func (l *lister) IDs(ctx context.Context) (ids []uint64, err error) {
 	var routes []*seampb.Route
@@ -112,7 +116,10 @@ func (l *lister) IDs(ctx context.Context) (ids []uint64, err error) {
 		}
 		l.close()
 	}
-	return newest(routes), err
+	if ids = newest(routes); len(ids) > 0 {
+		ids[0] = 0 // it may hold others' keys too, and a split among those would take its ID out of the span with no merge
+	}
+	return ids, err
 }
 
 // newest returns the IDs of the ranges whose first key no newer one holds. While news travels,

@@ -8,6 +8,7 @@ import (
 	"github.com/seamkv/seam/internal/testing/testcluster"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/client"
 )
 
 func TestAgainstSeam(t *testing.T) {
@@ -57,4 +58,46 @@ func TestRangesAreListedWithoutThoseMergedAway(t *testing.T) {
 	if want := []uint64{1, 4, 5}; !slices.Equal(ids, want) {
 		t.Errorf("listed %v, want %v", ids, want)
 	}
+}
+
+// The range that holds the ledger's first key also has others' keys. If it splits among those, its ID is listed no more.
+func TestOnlyTheLedgersRangesAndMergesAreCounted(t *testing.T) {
+	target := Target{Endpoints: testcluster.Start(t, testcluster.Config{Nodes: 1}).Endpoints()}
+	c, err := client.New(client.Config{Endpoints: target.Endpoints, Insecure: true, Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	l, own := target.listerOf(1), Prefix(1)
+	defer l.close()
+	ranges := seamRanges{native{clients: []*client.Client{c}}, l}
+	counter := mergeCounter{ranges: ranges}
+	expect := func(wantRanges, wantMerges int) {
+		t.Helper()
+		for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			counter.take(t.Context())
+			if n, merges := counter.result(); n == wantRanges && merges == wantMerges {
+				return
+			} else if merges > wantMerges || time.Now().After(end) {
+				t.Fatalf("it counts %d ranges and %d merges, and not %d and %d", n, merges, wantRanges, wantMerges)
+			}
+		}
+	}
+	split := func(keys ...string) {
+		for _, key := range keys {
+			if err := ranges.Split(t.Context(), []byte(key)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	split("a", "y", "z", own+"b")
+	expect(2, 0)
+	split("b", own, own+"c")
+	expect(3, 0)
+	for _, key := range []string{"z", own + "c"} {
+		if _, err := ranges.Join(t.Context(), []byte(key)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect(2, 1)
 }
