@@ -54,14 +54,22 @@ func (s *Store) UnrecordedAsFarAsKnown() int {
 	if n := s.env.Unrecorded(); n > 0 {
 		return n
 	}
-	gaps := s.env.Directory.Gaps(keys.Span{Start: rest.from})
+	gaps := gapsAhead(s.env.Directory.Gaps(keys.Span{Start: rest.from}))
 	return rest.count(func(key []byte) (end []byte, ok bool) {
-		for len(gaps) > 0 && !keys.Before(key, gaps[0].End) { // the keys only rise
-			gaps = gaps[1:]
-		}
-		if len(gaps) > 0 && gaps[0].Contains(key) {
+		if gaps.advanceTo(key) {
 			return gaps[0].End, true
 		}
 		return s.recordedAt(key)
 	})
+}
+
+// gapsAhead are in order. The keys that are asked about only rise, so each gap is passed once.
+type gapsAhead []keys.Span
+
+// advanceTo drops those before a key, and reports whether the first that is left has it.
+func (g *gapsAhead) advanceTo(key []byte) bool {
+	for len(*g) > 0 && !keys.Before(key, (*g)[0].End) {
+		*g = (*g)[1:]
+	}
+	return len(*g) > 0 && (*g)[0].Contains(key)
 }
