@@ -206,8 +206,8 @@ func (r *round) fix(c *Client, q question) {
 	defer cancel()
 	cut := func(spans []keys.Span) (pieces []keys.Span) {
 		for _, span := range spans {
-			c.finder.checkRoutes(ctx, span, walkRoutes, false) // which its own node answers
-			for ct := (cutter{c: c, rest: span}); !ct.done; {
+			// It checks even the first routes, since its own node answers.
+			for ct := (cutter{c: c, rest: span, count: trustedRoutes - 1}); !ct.done; {
 				pieces = append(pieces, ct.next(ctx))
 			}
 		}

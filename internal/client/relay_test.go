@@ -157,3 +157,35 @@ func TestCallerSealsWhatTheRelayDidNot(t *testing.T) {
 		}
 	})
 }
+
+// A piece that held several ranges would be walked, one round trip after another, while the other pieces' fences ran out.
+func TestRelayCutsByRoutesThatItsCacheLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(t, 3).fill(fakeKeys)
+		c := f.client(Config{})
+		if _, _, err := c.Count(testContext(t), nil, nil); err != nil {
+			t.Fatal(err)
+		}
+		f.locked(func() {
+			for i := 1; i < 8; i++ {
+				f.split(nthKey(i))
+			}
+		})
+		f.sightings()
+		r := c.relays.join(c, question{fix: true}, 0)
+		if <-r.done; !r.fixed {
+			t.Fatal("it found no timestamp")
+		}
+		looks := 0
+		for _, seen := range f.sightings() {
+			if read := seen.req.Read; read.GetFix() != nil && read.Fix.Step == seampb.Fix_LOOK {
+				if looks++; !f.ranges[f.find(read.Key)].route.Range.Span().Covers(keys.Span{Start: read.Key, End: read.End}) {
+					t.Errorf("the piece from %q to %q has several ranges", read.Key, read.End)
+				}
+			}
+		}
+		if looks < len(f.ranges) {
+			t.Errorf("it looked at %d of %d ranges", looks, len(f.ranges))
+		}
+	})
+}
