@@ -50,6 +50,8 @@ type Meter struct {
 	countedAt, hotSince      time.Duration
 	splitAt, largeAt, busyAt time.Duration
 	large                    bool
+	// usedAt is when a sample last found any request. The load does not show fewer than one a second.
+	usedAt time.Duration
 	// markedAt is when the replica learned of the request marks, in witnessed time. checkAt is
 	// when the replicas' consistency is next checked, if this one leads then.
 	markedAt, checkAt time.Duration
@@ -57,7 +59,7 @@ type Meter struct {
 
 // Begin starts a zero Meter.
 func (m *Meter) Begin(now, witnessed time.Duration) {
-	m.countedAt, m.splitAt, m.largeAt, m.markedAt, m.busyAt = now, now, now, witnessed, never
+	m.countedAt, m.splitAt, m.largeAt, m.markedAt, m.busyAt, m.usedAt = now, now, now, witnessed, never, never
 }
 
 // Counter is what Count writes, only to be prefetched.
@@ -129,6 +131,9 @@ func (m *Meter) Sample(now time.Duration, env *storeenv.Env) {
 		return
 	}
 	total, bulk := m.requests.Load(), m.bulk.Load()
+	if total != m.counted {
+		m.usedAt = now
+	}
 	// Bulk counts only as far as it lasts, so that a single pass over the data moves nothing and holds up no merge.
 	bulkRate := float64(bulk-m.countedBulk) / elapsed.Seconds()
 	rate := int64(float64(total-m.counted)/elapsed.Seconds() + min(bulkRate, m.bulkRate))
@@ -213,7 +218,7 @@ func (m *Meter) NoteSplit(now time.Duration, right *Meter) {
 	if m.checkAt != 0 && m.checkAt <= now {
 		right.checkAt = now
 	}
-	if right.splitAt, right.busyAt = now, m.busyAt; m.hot.Load() {
+	if right.splitAt, right.busyAt, right.usedAt = now, m.busyAt, m.usedAt; m.hot.Load() {
 		m.rate.Store(m.rate.Load() / 2)
 		right.rate.Store(m.rate.Load())
 		right.hot.Store(true)

@@ -21,6 +21,8 @@ const (
 	fewReplicas = 256
 	// manyReplicas are more than a slow store could hand over without becoming far slower.
 	manyReplicas = 1000
+	// idleAfter is how long one of those must have had no request, besides its store's rush, to stay there.
+	idleAfter = 10 * time.Second
 )
 
 // ReconcileIn has the range reconciled within d: the leader compares it with what it should be,
@@ -47,6 +49,8 @@ func (ctl *Controller) Tick() {
 	}
 	if !ctl.reconcile() || ctl.meter.Load() > float64(ctl.env.Settings().RangeColdLoad) {
 		ctl.reconcileAt = min(ctl.reconcileAt, ctl.clock.Now()+reconcileInterval)
+	} else if ctl.env.Peers.Pace(ctl.env.Store).Shed > 0 { // nothing else would notice that the range has come into use
+		ctl.reconcileAt = min(ctl.reconcileAt, ctl.clock.Now()+restlessQuiet(ctl.host))
 	}
 	ctl.clock.WakeAt(ctl.reconcileAt)
 }
@@ -60,10 +64,14 @@ const calmShare, restlessShare = 500 * time.Microsecond, 50 * time.Microsecond
 // Unquiesce ends it when that is no longer so.
 func (p *Pacing) QuietFor(cluster *placement.Cluster, host Host) time.Duration {
 	if !cluster.Calm() {
-		return max(reconcileInterval, time.Duration(host.Held())*restlessShare)
+		return restlessQuiet(host)
 	}
 	held := time.Duration(host.Held())
 	return min(max(held*p.reconcileShare, reconcileInterval), max(longestQuiet, held*calmShare))
+}
+
+func restlessQuiet(host Host) time.Duration {
+	return max(reconcileInterval, time.Duration(host.Held())*restlessShare)
 }
 
 // Unquiesce has an idle range reconciled soon.
@@ -89,7 +97,8 @@ func (ctl *Controller) leisure() time.Duration {
 
 // idleAmongMany reports whether the range stays with a slow store, where it keeps nobody waiting. It leaves once it is used.
 func (ctl *Controller) idleAmongMany() bool {
-	return ctl.meter.Load() == 0 && (ctl.host.Held() > manyReplicas || ctl.env.Rush() > 0)
+	rush := ctl.env.Rush()
+	return (ctl.host.Held() > manyReplicas || rush > 0) && ctl.clock.Now() >= ctl.meter.usedAt+idleAfter+rush
 }
 
 // transferCanWait keeps a store's idle leaders from moving faster than its peers can take them. Such transfers time out, and end in elections.
@@ -171,7 +180,7 @@ func (ctl *Controller) beginChange() (idle bool) {
 	case ctl.checker.step():
 	case !splitWaits && state.Steady():
 		ctl.seekMerge()
-		return step.Action == placement.Stay && (ctl.env.Peers.Pace(ctl.env.Store).Shed == 0 || ctl.idleAmongMany()) && ctl.checker.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
+		return step.Action == placement.Stay && ctl.checker.check == nil && ctl.engagedTo() == 0 && !ctl.eager()
 	}
 	return false
 }
