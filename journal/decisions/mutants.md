@@ -115,3 +115,14 @@ They were built without cgo, and their tests were not run with no mutant.
 | `R36 hole-from-another-log` | Each filler was a minority's anyway. | A case with a majority that ends earlier. |
 | `R17 durable`, `size backlog`, `identity replaced-before-gone` | Not traced. | A unit test each. |
 | `R7 newer`, `R19 trust-is-lodged` | Not traced. | Nothing did, until each got a unit test: `TestOnlyANewerDescriptorDismissesAReplica` and `TestTrustIsSafeOnlyOnceAnotherStoreHasSavedIt`. Both guards are needed. |
+
+**The whole table, at cdf00101.** Of 1,259 mutants, 1,248 were caught and 5 were spares. Six survived, and all are now caught. None showed a bug in the product.
+
+| mutant | why it survived | what sees it now |
+|---|---|---|
+| `R13 timeout` | A transfer has no deadline while its last chunk is lent out, unless its sender is lost. The script loses none. | `TestNoTimeoutTakesDataThatIsLentOut`, which does. |
+| `R28 joined-add-lock` | The range did read the wrong value. By reading, the simulated caller had given that attempt up, as it does after a random time. | The same test, which asks once. |
+| `clock late-words` | By reading, a lone pause no longer stretches the timeouts, so the old words were never taken. | The same test, with a store that was delayed beforehand too. |
+| `R17 sealed` | Probably, every track had been logged further by the time that the random test crashed. | `TestFlushedChangesHaveTheirRecord`, which crashes right after a flush. |
+| `size records` | Records have got a second limit, which the mutant left in. | It takes out both. Each also has a mutant and a unit test of its own. |
+| `memory released-once` | The second wipe panicked too, on a negative index. | The same test, which requires the reason. |

@@ -2201,3 +2201,11 @@ Their author changed these, and no second reader has judged them yet.
 | 16 quiet ones | 0, as fitted | kept off | 303,000 | 16 | 103%; 88% | passed |
 
 By the profile, the driver spends 11 µs on each request that it offers, two fifths of that on those which it holds and then fails. So three cores can offer about 1.3 times what the nodes serve on a whole one. A fixed number of loops was tried first, and was too few.
+## Tests that had stopped reaching their guards
+
+| test | change | why |
+| --- | --- | --- |
+| `TestGetIsNotAnsweredAtTheGrantOfAnAddLockThatJoinedAnother` | The get is one attempt at the leader, and is not retried. Its timing and checks are the same. | It passed with its guard taken out, and now fails with the value 101. |
+| `TestStoreThatWakesCallsNoTrueTimeTheFuture` | Two more cases, in which the store was delayed before its pause, and must take the old words. | The three old cases passed without the guard. They stay. |
+| `TestArenaIsReleasedOnlyOnce` | It requires the invariant's own panic. | Any panic would do. |
+| The mutants `R13 timeout` and `R17 sealed` | They name new directed tests. The tests that they named are unchanged. | Those no longer [caught them](../decisions/mutants.md). |
