@@ -176,3 +176,19 @@ In a vast span, or after a failure, the stores are now asked while the fences ho
 **So at that size it is no gain.** Fences last longer by a round of questions, and the ranges then rest for their full second. It is kept for the size at which the old way would not finish.
 
 `seam check` made four exchanges for each range, each with a stream of its own. Small ranges with the same members now share them. For 30,600 ranges it took 4.3 s and 19 s of CPU, and takes 1.1 to 1.5 s and 3 to 4.
+
+## Three fixes checked, and a split behind a move
+
+A run with 517,000 ranges led to three quick fixes. Tests were written afterwards, and found a fault in two.
+
+| fix | what its test found | now |
+| --- | --- | --- |
+| A slow store with over 1,000 replicas keeps its idle leaders. | *Idle* meant a load of 0, which is rounded down, so a range with under one request a second could stay for good. A slow store also leaves the cluster calm, so the next look was up to 8 s away, or 50 s with 100,000 replicas. | Idle means no request for 10 s and the rush. A slow store looks each second, or each 50 µs for each replica. Draining, leaving, stopping and failover were sound. |
+| Readiness passes the directory's gaps once. | Nothing, in all 729 layouts of six parts. | |
+| The ledger lists only its own ranges, and a relay cuts by fresh routes. | A split among the keys before the ledger's took a range's ID off the list, which counted as a merge. | The first range counts under a fixed ID. A relay lists a span's first routes once, and not again at the 16th. |
+
+The ledger's `ranges` and `merges` now leave out the rest of the cluster. The figures in the guides were taken before that.
+
+In the same run a split by hand waited 140 s for a learner whose snapshot was queued, which does not count as a stall. In the simulator, with a receiver whose work hangs, three such splits took 59 to 60 s.
+A learner that repairs nothing is now dropped 4 s after it was added, if a caller waits for a split, and they take 3.6 to 4.1 s.
+The price is the part of its snapshot that was sent, and that ranges which are split by hand under load leave their first stores later. Neither this nor the slow store's looks have been run on real nodes.

@@ -115,6 +115,8 @@ type Range struct {
 	Splitting bool
 	// SplitWaits is set if it is due to split, and could once it has no learner.
 	SplitWaits bool
+	// CallerWaits is set if somebody has asked for that split, and the members have not changed for a few seconds.
+	CallerWaits bool
 	// Disputed is set while its replicas differ. It then keeps its voters, since any may be the only right one (R22).
 	Disputed bool
 	// MayDropEarly is set if nothing but placement keeps a dead voter from being dropped before it has a successor.

@@ -46,6 +46,8 @@ func (p *plan) finishMove(needsRepair bool) Step {
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner is unavailable"}
 		case m.StalledFor >= learnerTimeout, m.StalledFor >= repairTimeout && (needsRepair || p.r.SplitWaits):
 			return Step{Action: Remove, Store: s.ID, Reason: "the learner makes no progress"}
+		case p.r.CallerWaits && !m.CaughtUp && !needsRepair && p.spread(p.voters, nil) >= p.restorable():
+			return Step{Action: Remove, Store: s.ID, Reason: "a caller is waiting for a split"}
 		case len(p.voters) > p.c.replicas && !needsRepair:
 			return Step{Action: Remove, Store: s.ID, Reason: "the range needs fewer replicas"}
 		case p.misaligned(s) && !needsRepair:

@@ -117,6 +117,26 @@ func TestTwoSlowStoresShareTheirLeaders(t *testing.T) {
 	}
 }
 
+func TestOnlyAMoveThatRepairsNothingGivesWayToACallersSplit(t *testing.T) {
+	for _, c := range []struct {
+		stores, members string
+		caughtUp        bool
+		want            Action
+	}{
+		{"a1 b2 c3 c4", "1 2 3 4L", false, Remove},
+		{"a1 b2 c3 c4", "1 2 3 4L", true, EnterJoint},
+		{"a1 b2 c3 c4", "1 2 4L", false, Stay},
+		{"a1 b2 c3 c4", "1 2 3X 4L", false, Stay},
+		{"a1 b2 b3 c4", "1 2 3 4L", false, Stay}, // it adds a zone
+	} {
+		r := parseRange(c.members)
+		r.SplitWaits, r.CallerWaits, r.Members[len(r.Members)-1].CaughtUp = true, true, c.caughtUp
+		if step := Next(NewCluster(parseStores(c.stores)), r, rand.New(rand.NewPCG(1, 1))); step.Action != c.want {
+			t.Errorf("the step for %+v is %+v", c, step)
+		}
+	}
+}
+
 // The fourth store is alone in its zone, and too slow to take a snapshot.
 func TestStalledLearnerGivesWayToASplit(t *testing.T) {
 	c, rnd := NewCluster(parseStores("a1 b2 b3 c4")), rand.New(rand.NewPCG(1, 1))

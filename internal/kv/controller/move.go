@@ -16,6 +16,8 @@ const (
 	maxFailed = 4
 	// unsettledFor keeps a range that has just moved or merged from being moved for balance.
 	unsettledFor = 3 * time.Second
+	// learnerGrace is how long a learner that repairs nothing may hold up a split by hand. Under load its snapshot may queue for minutes.
+	learnerGrace = 4 * time.Second
 )
 
 // moves is what the leader remembers of moving its range.
@@ -44,6 +46,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		Bytes:      ctl.data().DataBytes(), Dying: ctl.Splitter.dying(), Disputed: ctl.state().Disputed,
 		MayDropEarly: ctl.mayDropEarly(), MayReserve: ctl.env.Versions.MayWrite(version.Four),
 	}
+	facts.CallerWaits = facts.SplitWaits && now >= ctl.moves.movedAt+learnerGrace && len(ctl.replica.SplitsAsked()) > 0
 	if len(desc.End) > 0 {
 		facts.Right = boundFor(ctl.env.Directory.Lookup(desc.End).GetRange())
 	}
