@@ -10,7 +10,7 @@
     bench/job.sh large --accounts 14000000 --duration 180s --faults none --set history.keep=30s -- --settle 5s
 
 It ran once before the changes and once after, on a quiet machine of 32 cores, and waited 6 and 86 s for the host. The second run also had the trial of pacing, below.
-Both builds recorded every sync, and the stacks of any worker that stood for 300 ms. They are on the branches `trial-disk-events` and `trial-disk-pace`.
+Both builds recorded every sync, and the stacks of any worker that stood for 300 ms. They are on the branches `trial-disk-events` and `trial-disk-pace`, with `scripts/trial`.
 
 ## Why value files never shrank
 
@@ -51,7 +51,7 @@ In the short job all three nodes' workers stood at once for 300 ms, with plenty 
 A clearing lists the first 2,048 entries of its span. An archived range that has been swept in part begins with up to a million deleted ones, and **nothing bounded those**. Any merge then waits for that worker, and holds up all the others.
 A clearing or a span delete now reads at most 512 KiB into any table, which the indexes in memory can tell.
 
-**That is the likely cause of the 3 s, and is not proved**: that run kept no stacks, and these were cut off above the iterator. They did not come back after the change. Two other ways to stall a node were closed on the way:
+**That is the likely cause of the 3 s, and is not proved**: that run kept no stacks, and these were cut off above the iterator. They did not come back after the change. A late flush [can still hold up a node's workers](../runs/six-minutes-with-direct-sweeps.md#the-disk). Two other ways were closed:
 
 - Gathering read its pointers again under the flusher's lock, and commits wait once a flush is 4 s late. That took up to 0.7 s even with the direct reader, and now comes before the lock.
 - Below 3 GiB free, a worker may be the last to let go of replaced tables, and then evicts their blocks five at a time. Sweeps no longer fill that cache.
@@ -80,9 +80,18 @@ In the second run three ways took turns of 3 s:
 | flushes and compactions rest 2 ms after each piece | 1.10 | 2.0% | 5.9 | 9.5 |
 | and deletions rest 14 ms, with no sync | 0.92 | 1.0% | 7.1 | 9.1 |
 
-The first row also did the work that the others had put off, so that overstates the gain. As built, a writer rests for 1 ms if the log is inside a sync. A flush aims to end when the next buffer is half full, and hurries if anybody waits for it.
-Compactions stop resting at 12 sublevels, and deletions rest 10 ms until 256 MiB are waiting. They keep their sync, without which a file system with a journal would gather them up again.
+The first row also did the work that the others had put off, so that overstates the gain. As built, a writer rested for 1 ms if the log was inside a sync. A flush aimed to end when the next buffer was half full, and hurried if anybody waited for it.
+Compactions stopped resting at 12 sublevels, and deletions rested 10 ms until 256 MiB were waiting. They kept their sync, without which a file system with a journal would gather them up again.
 A load of 2 million accounts on four shared cores took 25 and 24 s with it, and 26 and 25 without.
+
+**At full size it gained nothing, and was taken out.** It took turns of 10 s through [six minutes](../runs/six-minutes-with-direct-sweeps.md), so that little work was put off:
+
+| | a sync's mean, by time, ms | time in syncs of over 5 ms | GiB of tables written | write p99 of the median second |
+| --- | --- | --- | --- | --- |
+| paced | 2.09 | 10.3% | 22.5 | 15.1 |
+| not paced | 2.08 | 10.1% | 24.2 | 14.6 |
+
+So slow syncs follow how much is written, and not how evenly, at least at this grain. The commit "storage: have flushes, compactions and deletions give way to a busy log" has it, and "storage: take out the pacing of flushes, compactions and deletions" removes it.
 
 ## Garbage
 

@@ -1,5 +1,7 @@
 # Six minutes of the main job, with runs
 
+> [A later entry](../decisions/steady-disk.md) has the causes of the growth and the likely one of the stall, and corrects the shares of the value files.
+
     bench/job.sh full --duration 360s --timeline 20s -- --settle 15s
 
 This is one run of the commit "journal, docs: rarer collections", on 32 cores and one disk with 79 GiB free. **No request failed and no answer was wrong, but the disk was nearly full at the end, and the other targets are missed.**
