@@ -25,7 +25,7 @@ And no job had to go on at all: a restore passed over any manifest that it could
 Each of those was a guess at what the author of a manifest had seen. A manifest now says so: `accepted` is the newest time that its round had found to be the cluster's before it wrote.
 One rule then serves both sides, and `lastRaced`, `Skipped` and `BeganAt` are gone:
 
-- **A restore, a prune and a standby** take a manifest that they cannot read for a rival if it lies between another's `accepted` and its time, or if its changes overlap that one's, unless a recorded round has just its time.
+- **A restore, a prune and a standby** take a manifest that they cannot read for a rival if it lies between another's `accepted` and its time, or if its changes span that one's time ([a full backup's too](../reviews/attack-on-the-last-changes-of-0.4.md)), unless a recorded round has just its time.
 - **A new job** goes back from the newest manifest until it reaches a time that one of its own had accepted, and judges each on the way. A round that is still under way, or has another name for the place, no longer vouches for anything.
 
 The earlier worry, that a wrong guess refuses a restore in a disaster, weighs less than a silent choice: `--past-fork` overrides the refusal, and the guess is gone.

@@ -54,7 +54,7 @@ A node takes two seconds off whatever it learns, which is more than its monotoni
 A restart of every node loses the outage, two seconds, and up to five that were not saved. The record has at most about 13 KiB and the spans' bounds, which is why only 64 spans may expire.
 
 **An expiry that is set again** used to take the marks of one that had been dropped, from the record or from a node that had missed the drop. Its keys were truly that old, but a mistake could not be undone as the manual promises.
-Each expiry now has an ID from a counter in the policies' record, and its marks carry that. `SetPolicies` gives it, so no caller can forget to: a policy keeps its ID only if one earlier policy covered it, and had an expiry.
+Each expiry now has an ID from a counter in the policies' record, and its marks carry that. `SetPolicies` gives it, so no caller can forget to: a policy keeps its ID only if one earlier policy covered it, and had an expiry that was [no longer](../reviews/attack-on-the-last-changes-of-0.4.md#2-an-expiry-that-is-shortened).
 A timestamp would not do for the ID, since a mark from before the drop can have a later one. To begin anew at every change would be simpler, but then a longer expiry would keep keys for nearly twice its time.
 
 **The checks.** [The model](../../internal/testing/model/ages/doc.go) has 412,000 states, and 942,000 where no store stays up for the key's life. Each of its six guards is needed. A first version had both at once, and 12 million.

@@ -2180,7 +2180,7 @@ That is true to its promise, but less than it could do: the key's last put was i
 
 ## Overload within its driver's reach, and a shorter excuse
 
-Their author changed these, and no second reader has judged them yet.
+Their author changed these, and [a second reader](#the-second-reading-of-the-changes-since-ff8cb331) has judged them.
 
 | test | change | why |
 | --- | --- | --- |
@@ -2209,3 +2209,24 @@ By the profile, the driver spends 11 µs on each request that it offers, two fif
 | `TestStoreThatWakesCallsNoTrueTimeTheFuture` | Two more cases, in which the store was delayed before its pause, and must take the old words. | The three old cases passed without the guard. They stay. |
 | `TestArenaIsReleasedOnlyOnce` | It requires the invariant's own panic. | Any panic would do. |
 | The mutants `R13 timeout` and `R17 sealed` | They name new directed tests. The tests that they named are unchanged. | Those no longer [caught them](../decisions/mutants.md). |
+
+## The second reading of the changes since ff8cb331
+
+A model that wrote none of these read every changed test and oracle. No mutant was removed, and no limit or seed was changed.
+
+| test | verdict |
+| --- | --- |
+| `TestArchivedManifestIsJudgedByItsName` | Stricter. Both old cases remain, and the one that it wrongly accepted must be refused. |
+| The standby's storms | Stricter. |
+| The storms' excuse for a range that an early drop left short | Stricter: it now lapses after five calm seconds. |
+| The storms with expiry | As strict. They set policies through the product's own function, and so have its IDs. |
+| The farewells' model, and `TestAFullStopOutlastsAZoneOrAMachine` | Stricter. Every old scenario and seed remains. |
+| The scans' `twoRanges`, now `threeRanges` | As strict. A write to an idle range must still be in the result. `TestElectionSpoilsNoAttempt` allows a visit to the unsettled range, as the design now does. |
+| The two tests of slow etcd watchers | The same text, and they must now pass. |
+| The engine's helper `collect` | As strict. It sweeps by the view that the product now uses. |
+| `TestClientRestsFromSpreadingWhileMostKeysAreContended` | As strict, with `TestRestFromSpreadingIsShortUnlessItsCauseLasts`, which gives the rests' lengths. |
+| The scenario `overload` | Its judgments are the same, and on a machine with few cores it now gives one. It slows the nodes until the driver needs under 30,000 requests a second a core, where that lagged at 55,000. Between those two, the flood is smaller than before, though still three times the peak. |
+| CI's slots | No test changed. Some storms have fewer cores under the race detector, which makes none easier. |
+
+That reader changed two tests itself, and nobody else has checked this. `TestMarksServeOnlyTheKeysThatWereRead` and `TestMarksOfOneHalfServeNoOtherKeys` cut a policy in two by shortening half of it, which now begins anew.
+They lengthen it instead, with bounds of the same width. Their mutants are still caught.
