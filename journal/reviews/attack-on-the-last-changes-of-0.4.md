@@ -1,6 +1,6 @@
 # An attack on the last changes of 0.4
 
-A second reader, a model that had written none of the code, attacked what changed after ff8cb331. It found two faults, and both are fixed. It also filled three gaps in the tests.
+A second reader, a model that had written none of the code, attacked what changed from ff8cb331 through d6d03d6c. It found two faults, and both are fixed. It also filled three gaps in the tests.
 
 ## What it found
 
@@ -37,7 +37,7 @@ The test is `TestExpiryThatIsShortenedBeginsAnew`, and the mutant is `shortened-
 | Old backups | A node of 0.3 made two places, with following jobs, nightly ones, a restart and stops. This release went on with both. Each manifest was then damaged in turn, oldest first, with a restore of the prefix after each. Every restore gave all the keys until it needed a damaged manifest, and none saw a rival. A new job also accepted a place whose every manifest but the newest was damaged. |
 | A relay's scans by floors | The simulator has no relay. So four real nodes were built to relay at any size, with 901 ranges. One caller wrote to one range after another, and pushed some ahead in time, while three nodes were killed and two paused. All 1,188 scans were the state after some write, and none older than the last that had been acknowledged. The relay visited stirred ranges 656 times. |
 | Rests, lingering writes and reused memory | Three nodes and a driver of 80 clients ran the ledger at overload under the race detector, with a feed, archival, splits, a kill and a pause. One node rested 748 times. No answer was wrong, none failed, and there was no race. |
-| The simulator | SIMS |
+| The simulator | 100 new seeds passed in each of nine bands, at e3a77427: spread transactions, queues, farewells, policies, expiry, floors, rushes, backups and cold reads. |
 
 These were only read:
 

@@ -2212,7 +2212,7 @@ By the profile, the driver spends 11 µs on each request that it offers, two fif
 
 ## The second reading of the changes since ff8cb331
 
-A model that wrote none of these read every changed test and oracle. No mutant was removed, and no limit or seed was changed.
+A model that wrote none of these read the changed tests and oracles, through d6d03d6c. No mutant was removed, and no limit or seed was changed.
 
 | test | verdict |
 | --- | --- |
@@ -2226,6 +2226,7 @@ A model that wrote none of these read every changed test and oracle. No mutant w
 | The engine's helper `collect` | As strict. It sweeps by the view that the product now uses. |
 | `TestClientRestsFromSpreadingWhileMostKeysAreContended` | As strict, with `TestRestFromSpreadingIsShortUnlessItsCauseLasts`, which gives the rests' lengths. |
 | The scenario `overload` | Its judgments are the same, and on a machine with few cores it now gives one. It slows the nodes until the driver needs under 30,000 requests a second a core, where that lagged at 55,000. Between those two, the flood is smaller than before, though still three times the peak. |
+| `TestGetIsNotAnsweredAtTheGrantOfAnAddLockThatJoinedAnother`, `TestStoreThatWakesCallsNoTrueTimeTheFuture` and `TestArenaIsReleasedOnlyOnce` | Stricter. The first now hears the answer to its first attempt, the second keeps its old cases, and the third requires the right panic. |
 | CI's slots | No test changed. Some storms have fewer cores under the race detector, which makes none easier. |
 
 That reader changed two tests itself, and nobody else has checked this. `TestMarksServeOnlyTheKeysThatWereRead` and `TestMarksOfOneHalfServeNoOtherKeys` cut a policy in two by shortening half of it, which now begins anew.
