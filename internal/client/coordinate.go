@@ -81,7 +81,7 @@ func (c *Client) Remind(ctx context.Context, addr string, r *seampb.Reminder) (k
 	return err == nil && resp.Step != nil && resp.Step.Status == seampb.StepReply_DONE
 }
 
-// GoTicket is too. It asks the first node that answers for a ticket, once, and gives then nil if that fails.
+// GoTicket is too. It asks the sequencer for a ticket, once, and gives then nil if that fails.
 // To move on, it passes over the last that it asked, for a while.
 func (c *Client) GoTicket(asked *seampb.Ticket, moveOn bool, then func(*seampb.Ticket)) {
 	now := c.clock.mono()

@@ -63,7 +63,7 @@ It costs a record eight bytes for each such key. Receipts last as long as the hi
 | Where is a receipt? | In the version's nonce, which a transaction had no use for. A second session's at that timestamp is a record. | A new format of versions. |
 | What becomes of a key that is absent, or nearly empty? | A lone Lock gets it exclusively, in the same step. So most declines take no further round. | A refusal, as in the prototype. |
 | Who waits for a busy key? | Only the first coordinator has a place in line. Another waits for about three rounds, and then sends the transaction back. The client remembers the key for 0.1 to 1.6 s. | A second, exclusive session. All adds to the key then stop for each of its turns. |
-| What if most transactions have a contended key? | The client stops spreading for a minute. | Going on. That gained a tenth on separate cores, and seemed to lose where the nodes shared theirs. |
+| What if most transactions have a contended key? | The client stops spreading for a minute, and [later at first for a second](../runs/transfers-on-many-machines.md#what-was-serial). | Going on. That gained a tenth on separate cores, and seemed to lose where the nodes shared theirs. |
 | How does a get find a gap? | It claims the key at once, and that keeps out only locks that would join another. | The prototype's claim after 10 ms, under which gets starved for 8 s. |
 | Where do deferred adds wait? | In records of 256, of which a full one is written again only when it loses some. There are 512 at most. | Records under their key, which every replica would read for each Lock. |
 
@@ -137,7 +137,7 @@ With spreading forced, these storms of real clusters each passed once: `bank-spr
 
 - While one node coordinates it takes no add locks, so a lost home still stops a fee account at light load. To take them always is one condition in `Service.spreading`, and would put them under every storm.
 - Behind a lost home, the first coordinator's own adds to a key wait too, if one of its transactions needs that key's exact value.
-- A transaction whose busy key is contended goes to the first node, and not to one chosen by the key. One with two such keys would stop both nodes in turn.
+- A transaction whose busy key is contended goes to the first node, and not to one chosen by the key. One with two such keys would stop both nodes in turn, as [a trial](../runs/transfers-on-many-machines.md#a-keeper-for-each-contended-key) confirmed.
 
 ## The model
 

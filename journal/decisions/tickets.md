@@ -35,7 +35,7 @@ Between two sequencers the order therefore comes from the lock, as it does for e
 | --- | --- | --- |
 | How many timestamps does a batch ask for? | Its longest chain of transactions that cannot share one, four more, and twice its recent declines. Whatever does not fit waits for the next batch. | One for each transaction. There are only 156,000 in a second, and all coordinators now share them. |
 | What about grants that come while it waits? | They are kept from it until it has run. | Marking each lock, which would have missed those of computed keys. |
-| Who is asked? | The first node that answers. After 100 ms it is the next, for a second. If that fails too, locks are exclusive for a second. | |
+| Who is asked? | The first node that answers, and [later the last that leads](../runs/transfers-on-many-machines.md#what-was-serial). After 100 ms it is the next, for a second. If that fails too, locks are exclusive for a second. | |
 | What if one range's time is far ahead? | The sequencer begins again under a new name, once somebody asks who is not. | Following it, which would have every range's parts wait for the clock. |
 
 The earlier rule, that a lock serves only the transactions which came before it was asked for, is gone. Receipts (R63) stay, for a lock that a salvage or an old disk has lost.

@@ -107,7 +107,7 @@ They had four cores each, and TLS. There were 54 ranges of accounts and 54 of jo
 | p99 of a read and of a decline, at 80% of the peak | 168, 440 | 126, 473 |
 
 **They did not scale.** At the peak the 18 used 1.1 to 1.9 of their four cores, and most coordinators made 10 to 17 batches a second, of about 250. A step took 15 ms at the median and 250 at the p99.
-That build could also keep a stale sequencer's name for ever, which was mended afterwards.
+That build could also keep a stale sequencer's name for ever, which was mended afterwards. [Later runs](transfers-on-many-machines.md) found the causes.
 
 ## What stands in the way
 

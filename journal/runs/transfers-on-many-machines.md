@@ -39,7 +39,7 @@ Each row adds to those above it. Rates are thousands a second, and brackets have
 | --- | --- | --- | --- | --- |
 | ff8cb331 | 29.1 (69) | 50.5 | 40.0 (864) | 31.9 |
 | three cycles' wait, and short rests | 64.0 | 31.7 | 59.1 | 27.5 |
-| keepers (below), and rounds that wait for the fee | 43.5 (89) | 52.0 | **4.7 (21,082)** | 35.6 |
+| keepers (below), adds that pass a waiting add, and rounds that wait for the fee | 43.5 (89) | 52.0 | **4.7 (21,082)** | 35.6 |
 | answered reminders, the filters, and add locks asked for anew | 32.0 (605) | 36.8 | 38.1 (2,133) | 30.4 |
 | without keepers | 55.7 (622) | 41.7 | | |
 | credits wait in line, and the last node is the sequencer | 83.0 | 42.4 | 61.9 | 29.0 |
@@ -51,6 +51,29 @@ Each row adds to those above it. Rates are thousands a second, and brackets have
 
 **A bug of these changes.** At first any add lock could pass one that waited in line. But a lone debit's may turn out exclusive, so a stream of declines kept credits waiting for 2.5 s.
 It showed when a test that had missed its mutant was made harder. Now only credits pass.
+
+## A keeper for each contended key
+
+The first node runs a quarter to a third of the Zipf transfers, and can do about 25,000 a second. So each contended key was given a node of its own, by a hash.
+That lost three times: 43,500 against 64,000, then 32,000 against 55,700, and with every other change 29,000 against 93,100, when 15,717 also failed.
+A ninth of all transfers have two such keys, by calculation, and then both keepers take turns. They left thousands behind at each batch. The last pair did not keep nearly empty accounts exclusive.
+
+The commit "client: try a keeper for each contended key, in place of the first node" has it, and the next takes it out.
+
+## The result
+
+These ran one after another on one pair of clusters, on other machines, with the compiler's profile. That build also gives a spread coordinator's home five replicas.
+
+| | 3 machines | 18 machines | ratio of the means |
+| --- | --- | --- | --- |
+| Zipf | 58,800, 46,600 | 75,500 (152 failed), 92,600 | 1.6 |
+| even, with statements | 30,700, 32,700 | 95,200, 97,800 | 3.0 |
+| p50 at 5,000 a second, and a write's, ms | 23.5, 7.3 | 37.9, 8.0 | |
+
+An earlier cluster of three on these machines gave 49,200 and 28,000. The single ratio of 4.0 above had one of its three machines avoided, and did not recur. Reads and declines at 80% of the peak were not run here.
+
+**A zone cut off.** Six of the eighteen, with the first coordinator, were cut off for 15 s under 30,000 Zipf transfers a second. None failed, and the longest took 3.4 s.
+So [the stall among half a million ranges](half-a-million-ranges.md) did not show. There the first coordinators' slow transactions had spent 5 s in the queue, as if their homes did not answer, and some ranges were still silent at the end. Its cause is not known.
 
 ## On one machine
 
@@ -72,3 +95,16 @@ Three nodes of four cores ran as in [the stages of a transfer](transfer-stages.m
 The machine's first run, with the changes, carried 72,900. One build's peak moves by 10,000, so no row shows a sure gain there.
 **Pipelining lost:** a transfer took 165 µs of CPU at 50,000, against 143, and the nodes are short of processors and not of overlap.
 More workers were ahead in every pair, by 4 to 17%. They are not the default, since [they cost the main job](../decisions/fewer-writes.md), which was not timed with them on four cores.
+
+## What stands in the way
+
+| target | best figure | the limit | what to try next |
+| --- | --- | --- | --- |
+| 4 times on Zipf accounts | 1.6 | The first node is full at 25,000 to 28,000, with a quarter to a third of the transfers, and under half of its cores. Its cycle is 40 ms of Commit, 37 of steps and 12 of running, in turn. | Let a session keep a hot key's lock from batch to batch, so that Commits overlap rounds. That changes R26 and R30. A smaller Commit needs a new format. |
+| 4 times with statements | 3.0 | Only about 14 of the 18 lead, which allows 4.7. Each was 65 to 90% busy or stolen. A step has a few keys and crosses the tunnel, so a transfer took 280 µs of the servers' CPU against 200. | Machines with their own cores and a real network, and fewer ranges for each coordinator to visit. |
+| 3 times a write's p50 | 4.7 | Three commits in a row and the client's trip are about 25 ms there, by calculation. Half a cycle's wait and the stragglers add 13. | Only an answer at the Commit, or preparing in each range, goes under three. |
+| a peak of 150,000 | 124,000 | At 77 µs, twelve cores that never waited would carry 156,000. They wait a fifth of the time. The profile is flat. | More workers, once the main job has been timed with them. |
+| a p99 of 25 ms at 50,000 | 39, or 32 with four workers | The least is 2.3 ms. A transfer takes two cycles of 7 ms on nodes that are 60% busy, so any stall of 10 ms exceeds it. | The same. |
+| a read and a decline in 50 ms at 80% of the peak | 63 and 164 | The median transfer takes 47 ms there. A read waits for every holder's cycle, and a decline may be tried three times and sent back. | Shorter cycles, which need less CPU for a step. |
+
+The count that [outlasts its time among locks](../bugs/slow-count-beside-a-calm-status.md) was not worked on.
