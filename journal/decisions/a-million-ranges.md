@@ -183,7 +183,7 @@ A run with 517,000 ranges led to three quick fixes. Tests were written afterward
 
 | fix | what its test found | now |
 | --- | --- | --- |
-| A slow store with over 1,000 replicas keeps its idle leaders. | *Idle* meant a load of 0, which is rounded down, so a range with under one request a second could stay for good. A slow store also leaves the cluster calm, so the next look was up to 8 s away, or 50 s with 100,000 replicas. | Idle means no request for 10 s and the rush. A slow store looks each second, or each 50 µs for each replica. Draining, leaving, stopping and failover were sound. |
+| A slow store with over 1,000 replicas keeps its idle leaders. | *Idle* meant a load of 0, which is rounded down, so a range with under one request a second could stay for good. A slow store can also leave the cluster calm, and the next look was then up to 8 s away, or 50 s with 100,000 replicas. | Idle means no request for 10 s and the rush. A slow store looks each second, or each 50 µs for each replica. Draining, leaving, stopping and failover were sound. |
 | Readiness passes the directory's gaps once. | Nothing, in all 729 layouts of six parts. | |
 | The ledger lists only its own ranges, and a relay cuts by fresh routes. | A split among the keys before the ledger's took a range's ID off the list, which counted as a merge. | The first range counts under a fixed ID. A relay lists a span's first routes once, and not again at the 16th. |
 

@@ -45,8 +45,12 @@ func slowAmongMany(t *testing.T) (s *Script, idle []string) {
 // One request is less than one a second.
 func TestIdleRangeAmongManyLeavesASlowStoreOnceItIsUsed(t *testing.T) {
 	s, idle := slowAmongMany(t)
-	for i, use := range []string{"put %s 1", "get %s", "add %s 1", "scan %[1]s %[1]s5"} {
-		use, want := fmt.Sprintf(use, idle[i]), ledBy(s.Nodes[0])-1
+	uses := []string{"put %s 1", "get %s", "add %s 1", "scan %[1]s %[1]s5"}
+	for i, key := range idle {
+		if len(idle)-i <= 2 { // the others have about their share by now, so the cluster grows calm and its ranges quiet
+			s.RunFor(30 * time.Second)
+		}
+		use, want := fmt.Sprintf(uses[i%len(uses)], key), ledBy(s.Nodes[0])-1
 		if do(t, s, use, "run 3s"); ledBy(s.Nodes[0]) != want {
 			t.Fatalf("after %q, A leads %d ranges, and not %d", use, ledBy(s.Nodes[0]), want)
 		}
