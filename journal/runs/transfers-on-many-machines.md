@@ -24,7 +24,7 @@ But Zipf accounts and statements then collapsed, for these reasons.
 | what was found | how it showed | the change |
 | --- | --- | --- |
 | **One waiting transfer kept the fee account from its whole node.** One that three batches had passed over kept all its keys from younger ones. With a sixth of the steps late, there always was one. | Batches ran 200 and left 12,000 behind, with no lock refused. | It keeps them only if others are using a key that it lacks, and a key that most want only after twelve batches. |
-| **Answered reminders counted as recoveries.** Once locks were 150 ms old they filled that window, and leaders refused new Locks, so the old ones stayed unused. | 4,000 reminders a second at each node, and up to 12,000 refused steps. | An answered one leaves the window. A session that has since locked more in the range is reminded later. |
+| **Answered reminders counted as recoveries.** Once locks were 150 ms old they filled that window, and leaders refused new Locks, so the old ones stayed unused. | 4,000 reminders a second at each node, and up to 12,000 refused requests. | An answered one leaves the window. A session that has since locked more in the range is reminded later. |
 | **A moment's wait for the fee account sent everything to the first node,** and the clients then rested from spreading for a minute. | One or two nodes coordinated, and the rest idled. | Credits to a key that most want wait in line, and do not keep each other out. The first rest is 1 s, and each next one four times as long. |
 | **The first node was also the sequencer.** Its load got it avoided, and at each change the old and the new add locks excluded each other. | Two to four seconds with next to nothing, every few seconds. | The last node that leads is the sequencer. A change still costs about a second. |
 | **Chance meetings on cold accounts counted as contention.** A transfer waited six steps for a key that is held for a whole cycle. | A quarter of the transfers with statements were sent back. | It waits for three cycles, up to 0.5 s. |
@@ -101,7 +101,7 @@ More workers were ahead in every pair, by 4 to 17%. They are not the default, si
 | target | best figure | the limit | what to try next |
 | --- | --- | --- | --- |
 | 4 times on Zipf accounts | 1.6 | The first node is full at 25,000 to 28,000, with a quarter to a third of the transfers, and under half of its cores. Its cycle is 40 ms of Commit, 37 of steps and 12 of running, in turn. | Let a session keep a hot key's lock from batch to batch, so that Commits overlap rounds. That changes R26 and R30. A smaller Commit needs a new format. |
-| 4 times with statements | 3.0 | Only about 14 of the 18 lead, which allows 4.7. Each was 65 to 90% busy or stolen. A step has a few keys and crosses the tunnel, so a transfer took 280 µs of the servers' CPU against 200. | Machines with their own cores and a real network, and fewer ranges for each coordinator to visit. |
+| 4 times with statements | 3.0 | Only about 14 of the 18 lead, which allows 4.7. Each was 65 to 90% busy or stolen. A step has a few keys and crosses the tunnel, so a transfer took 290 µs of the servers' CPU against 200. | Machines with their own cores and a real network, and fewer ranges for each coordinator to visit. |
 | 3 times a write's p50 | 4.7 | Three commits in a row and the client's trip are about 25 ms there, by calculation. Half a cycle's wait and the stragglers add 13. | Only an answer at the Commit, or preparing in each range, goes under three. |
 | a peak of 150,000 | 124,000 | At 77 µs, twelve cores that never waited would carry 156,000. They wait a fifth of the time. The profile is flat. | More workers, once the main job has been timed with them. |
 | a p99 of 25 ms at 50,000 | 39, or 32 with four workers | The least is 2.3 ms. A transfer takes two cycles of 7 ms on nodes that are 60% busy, so any stall of 10 ms exceeds it. | The same. |
