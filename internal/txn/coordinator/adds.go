@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"github.com/seamkv/seam/internal/base/knob"
 	"slices"
 	"time"
 
@@ -143,12 +144,12 @@ func (s *session) runShort(b *batch, t *Transaction) bool {
 	}
 	switch u.slot.short, s.news = true, true; {
 	case s.tickets.isOrdered(u.slot) && u.cameLate():
-	case (t.yields || !s.tickets.isOrdered(u.slot)) && t.misses < mostMisses:
+	case (t.yields || !s.tickets.isOrdered(u.slot)) && (int(t.misses) < knob.Miss || !s.tickets.isOrdered(u.slot) && t.misses < 2):
 		t.misses++
 	case t.yields:
 		return s.sendBack(t, u.slot)
 	default:
-		u.wants, u.slot.soleUntil = u.wants|sole, s.now+soleFor
+		u.wants, u.slot.soleUntil = u.wants|sole, s.now+time.Duration(knob.Sole)*time.Millisecond
 	}
 	return false
 }
@@ -174,7 +175,7 @@ func (t *Transaction) withReceipt(e steps.Effect) steps.Effect {
 }
 
 func (s *session) turn() time.Duration {
-	return max(stepsPerTurn*s.usual, min(cyclesPerTurn*s.cycle, longestTurn), shortestTurn)
+	return max(stepsPerTurn*s.usual, min(time.Duration(knob.Turn)*s.cycle, longestTurn), shortestTurn)
 }
 
 // noteBusy takes the first refusal of a run of them.

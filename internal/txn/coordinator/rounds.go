@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"github.com/seamkv/seam/internal/base/knob"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (s *session) land(f *flight) {
 		s.time(f, took)
 	} else if s.awaited--; s.awaited == s.launched/2 {
 		s.time(f, took)
-		s.deadline = s.now + max(took, leastGrace)
+		s.deadline = s.now + max(took*time.Duration(knob.Grace)/100, leastGrace)
 	}
 }
 
