@@ -1,7 +1,6 @@
 package client
 
 import (
-	"github.com/seamkv/seam/internal/base/knob"
 	"hash/maphash"
 	"sync/atomic"
 	"time"
@@ -91,7 +90,7 @@ func (s *spreading) suits(t *seampb.Txn, now time.Duration) bool {
 
 // keeps reports whether a mark keeps a transaction at the first coordinator. Each that is sent back has waited for several rounds, so few try.
 func (s *spreading) keeps(until, now time.Duration) bool {
-	return now < until || knob.Probe == 1 && until&doublingsMask != 0 && now < until+probation && s.sampled.Load()%probeOneIn != 0
+	return now < until || until&doublingsMask != 0 && now < until+probation && s.sampled.Load()%probeOneIn != 0
 }
 
 func (s *spreading) endSample(now time.Duration) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/seamkv/seam/internal/base/knob"
 	"log/slog"
 	"net"
 	"os"
@@ -126,7 +125,6 @@ func (c *Config) complete() error {
 	if c.Settings == (settings.Settings{}) {
 		c.Settings = settings.Default()
 	}
-	c.Workers = max(c.Workers, knob.W)
 	if c.Workers == 0 {
 		// They must keep up while a peer is away, and this node leads half as much again (journal/decisions/steady-tail.md).
 		c.Workers = min(max(cores/2, cores-2, 1), 8)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/knob"
 	"time"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
@@ -53,7 +52,7 @@ func (a *lateLine) putOff(r *replica.Replica, now time.Duration) bool {
 		if len(a.late) == cap(a.late) {
 			a.moveLateToFront()
 		}
-		a.late, r.Late = append(a.late, lateReplica{r, now + time.Duration(knob.Late)*time.Millisecond}), true
+		a.late, r.Late = append(a.late, lateReplica{r, now + lateBy}), true
 	}
 	return r.Late
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/knob"
 	"slices"
 	"sync"
 	"time"
@@ -166,7 +165,7 @@ func (s *scheduler) choose(active []*replica.Replica, now time.Duration) (awaite
 			awaited, ahead = append(awaited, r), ahead+r.Raft().Log().Backlog()
 		case wanted:
 			rest = append(rest, r)
-		case knob.Late == 0 && s.inWave(now) && r.Locked(), !s.late.putOff(r, now): // the time between two waves is free
+		case s.inWave(now) && r.Locked(), !s.late.putOff(r, now): // the time between two waves is free
 			rest = append(rest, r)
 		}
 	}

@@ -28,7 +28,7 @@ func (s *Service) coordinatorFor(k *call) *Service {
 // rejoins takes the answer of a call that has run apart, and reports whether it is to begin again among the others.
 func (k *call) rejoins(resp *seampb.Response) bool {
 	s, e := k.s.beside, resp.Error
-	if s == nil || k.Legs() < apartFrom || len(e.GetContended()) == 0 || e.Class() != seampb.Transient {
+	if s == nil || len(e.GetContended()) == 0 || e.Class() != seampb.Transient {
 		return false
 	}
 	s.together.Store(int64(time.Since(s.epoch) + apartRest))

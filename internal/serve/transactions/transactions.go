@@ -4,7 +4,6 @@ package transactions
 import (
 	"bytes"
 	"context"
-	"github.com/seamkv/seam/internal/base/knob"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -153,10 +152,6 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	k.SurveyDeadline = k.Arrived + min(time.Duration(req.Txn.SurveyTimeout), longestTurn)
 	if k.s = s.coordinatorFor(k); k.s == s {
 		s.share(k, req.Txn.Spread)
-		if knob.Two == 1 && req.Txn.Spread && rand.IntN(2) == 0 {
-			k.ShareKeys(true)
-			k.s = s.apart
-		}
 	}
 	if !k.s.post(k, nil) {
 		respond(&seampb.Response{Error: errStopped})

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"github.com/seamkv/seam/internal/base/knob"
 	"slices"
 	"time"
 
@@ -144,12 +143,12 @@ func (s *session) runShort(b *batch, t *Transaction) bool {
 	}
 	switch u.slot.short, s.news = true, true; {
 	case s.tickets.isOrdered(u.slot) && u.cameLate():
-	case (t.yields || !s.tickets.isOrdered(u.slot)) && (int(t.misses) < knob.Miss || !s.tickets.isOrdered(u.slot) && t.misses < 2):
+	case (t.yields || !s.tickets.isOrdered(u.slot)) && t.misses < mostMisses:
 		t.misses++
 	case t.yields:
 		return s.sendBack(t, u.slot)
 	default:
-		u.wants, u.slot.soleUntil = u.wants|sole, s.now+time.Duration(knob.Sole)*time.Millisecond
+		u.wants, u.slot.soleUntil = u.wants|sole, s.now+soleFor
 	}
 	return false
 }
@@ -175,7 +174,7 @@ func (t *Transaction) withReceipt(e steps.Effect) steps.Effect {
 }
 
 func (s *session) turn() time.Duration {
-	return max(stepsPerTurn*s.usual, min(time.Duration(knob.Turn)*s.cycle, longestTurn), shortestTurn)
+	return max(stepsPerTurn*s.usual, min(cyclesPerTurn*s.cycle, longestTurn), shortestTurn)
 }
 
 // noteBusy takes the first refusal of a run of them.

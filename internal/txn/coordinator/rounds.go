@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"github.com/seamkv/seam/internal/base/knob"
 	"slices"
 	"time"
 
@@ -88,7 +87,7 @@ func (s *session) land(f *flight) {
 		s.time(f, took)
 	} else if s.awaited--; s.awaited == s.launched/2 {
 		s.time(f, took)
-		s.deadline = s.now + max(took*time.Duration(knob.Grace)/100, leastGrace)
+		s.deadline = s.now + max(took, leastGrace)
 	}
 }
 
