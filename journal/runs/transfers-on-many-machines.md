@@ -92,6 +92,7 @@ Three nodes of four cores ran as in [the stages of a transfer](transfer-stages.m
 | three workers and late followers | 123.2 | | 221, 96, 162 |
 | four workers, with GOMAXPROCS=6 | 133.5 | 14.9, 32 | |
 
+The commit "coordinator: try two sessions on a node, late followers and other timings" has the switches, and the next takes them out.
 The machine's first run, with the changes, carried 72,900. One build's peak moves by 10,000, so no row shows a sure gain there.
 **Pipelining lost:** a transfer took 165 µs of CPU at 50,000, against 143, and the nodes are short of processors and not of overlap.
 More workers were ahead in every pair, by 4 to 17%. They are not the default, since [they cost the main job](../decisions/fewer-writes.md), which was not timed with them on four cores.
