@@ -54,8 +54,14 @@ func TestLostRangeHoldsUpNoBystander(t *testing.T) {
 	s.start(all[3:]...)
 	var voters, others []*machine
 	eventually(t, "five replicas of the first range, and three of the second", func() bool {
+		if s.ailment(all...) != "" {
+			return false
+		}
+		// The voters are read last, and while no move is under way, so that they are still the same when two are powered off.
 		tiling, err := s.operator(all...).Confirm(t.Context(), keys.Span{})
 		if err != nil {
+			return false
+		} else if second, err := tiling.Ranges(keys.Span{Start: []byte("k")}); err != nil || len(second[0].Route.Range.Members) != 3 {
 			return false
 		}
 		votes := func(m *machine) bool {
@@ -63,7 +69,7 @@ func TestLostRangeHoldsUpNoBystander(t *testing.T) {
 		}
 		others = slices.DeleteFunc(slices.Clone(all), votes)
 		voters = slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return !votes(m) })
-		return len(voters) == 3 && len(tiling.Voters(keys.Span{End: []byte("k")})) == 5 && s.ailment(all...) == ""
+		return len(voters) == 3 && len(tiling.Voters(keys.Span{End: []byte("k")})) == 5
 	})
 	s.powerOff(voters[:2]...)
 	eventually(t, "a setting to change", func() bool { _, ok := others[0].seam("config", "set", "node.dead-after=2s"); return ok })

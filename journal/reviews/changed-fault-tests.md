@@ -2187,6 +2187,7 @@ Their author changed these, and [a second reader](#the-second-reading-of-the-cha
 | The scenario `overload` | Before it finds the peak, it adds busy loops to the nodes' core until three times what they serve is within 30,000 requests a second for each other core. The driver then keeps off that core. Its limits, timing and workload are the same, and the flood is still played once. | It had no verdict on four or eight cores. With enough cores it adds no loop. With few, the flood is as many times the peak, but smaller in itself. |
 | The simulator's `lostOneOfTwo` | Stricter. A drop excuses nothing once its two survivors have been untroubled for 5 s, together with the dropped store or with all the others. | It also excused a range that had every chance to get a third voter, and had not taken it. |
 | `TestAFullStopOutlastsAZoneOrAMachine` | Stricter. It plays 300 more orders in which every store is a fellow, so that two keepers are taken. | |
+| `TestLostRangeHoldsUpNoBystander` | It reads the second range's voters after it has checked the cluster's health, and not before, and only while that range has no learner. Its faults, limits and demands are the same. | It failed once under the race detector. The range had moved from the third node to the fourth, and the test's usual bystander is the fourth. So it seems to have read the voters before that move ended, and asked to drain the lost range's last voter, which is rightly refused. That is inferred from the final state: 15 runs did not reproduce it. |
 | The two tests of `slow-watchers-hold-the-turns` | They lose their mark, and are otherwise the same. | The bug is fixed. |
 
 `overload` was traced with the seed 398717728, once in each form. The driver's lag must stay under 250 ms.
