@@ -43,6 +43,10 @@ At 1,500 payments a second, the median rose from 18 to 40 ms in the first minute
 The objection above was that homes change by the second. They do not under load: a busy session keeps its home, even when another node comes to lead that. Among twelve nodes, twelve ranges grew.
 A new leader sees the batches in the range's state, and so keeps the five. The range shrinks after eight times `range.merge-after` with no such batch.
 
+With the change, two machines were destroyed 30 s into the load, in six runs. No payment on healthy keys failed afterwards, of 200,000 in each of three runs and 30,000 in each of the others.
+Five runs left no lock on the fee account. **One left one.** Only eleven ranges had five replicas in it, so one home had not grown, and why was not traced. That an account stops at 130,000 is from the code: no run without the change was that long.
+Nine earlier runs were lost to mistakes of the script, which took lost ranges for healthy ones or had no add locks in its first load.
+
 **The cost** is two more copies of one range for each node, and of each Commit. Nine nodes on four crowded cores took 1,161 and 1,222 µs for a transfer with it, and 1,224 and 1,220 without, so it was lost in the noise.
 A home counts as under-replicated while it grows, and does not merge. The first version also kept a node from leaving a cluster of five.
 

@@ -29,6 +29,18 @@ The manual and this journal admitted outages that were neither in [the index of 
 | An etcd client stays with a slow node. | [Its file](../bugs/bug-etcd-client-stays-with-slow-node.md) |
 | An idle etcd watch can be compacted if its node dies. | [Its file](../bugs/bug-watch-falsely-compacted.md#an-idle-watch) |
 
+## How the list stands at 0.4
+
+Release 0.3 listed 20 open issues that cost time or availability. The list then grew to 24, and the aim was 10. Two were fixed: `slow-watchers-hold-the-turns`, and `restore --deleted-from` beside a lost range.
+`restart-near-the-peak` still failed in three runs of three, on a busy host. `flood-of-large-writes` and `etcd-transfers-beside-scans` each failed in their one run. The other expected failures were read, and not run.
+
+| name | what stands in the way, and what to try next |
+| --- | --- |
+| `span-delete-by-new-clients` | Each piece's ID comes from the timestamp of the one before, and clients of 0.3 must find the same ones. A bookmark is a new record. Meanwhile, to answer a question about a finished piece without a log entry might make repeats ten times as quick. |
+| `voter-without-room-stays-behind` | Placement could remove the replica and add it again, as it does one that has diverged. But its range would have two voters while the disks are full, and a second loss would then need a salvage. |
+| `neighbor-waits-for-lost-range`, `dispute-behind-reboot` | Each changes a rule that guards the last right copy, and earlier attempts lost or overwrote data. |
+| `audit-backlog-refuses-callers` | To fold a certificate's hosts into one entry would end the refusals, but the trail would no longer name each host. |
+
 ## Open
 
 Each has an expected failure, and a row in the known issues.
