@@ -43,6 +43,19 @@ A sweep also remembers its last search of the span deletes until the next edge o
 
 Two tallies with the new rule cost less than one did. `TestBusyStoreKeepsItsDeadValuesBounded` holds the bound on a roomy disk, a half full one and a nearly full one.
 
+### A long run of a scale model
+
+Three nodes shared four cores, with their files in memory and buffers of 8 MiB. They had 600,000 accounts, 30,000 ops/s and 20 s of history, so eight minutes are 24 generations. No request failed, and no answer was wrong.
+
+| a node's MiB, at second | 0 | 80 | 180 | 200 | 260 | 280 | 340 | 360 | 420 | 440 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| tables | 313 | 316 | 324 | 314 | 301 | 292 | 272 | 300 | 277 | 257 |
+| value files | 137 | 208 | 310 | 254 | 315 | 289 | 350 | 305 | 364 | 343 |
+| of those, known to be dead | 0 | 20 | 87 | 28 | 66 | 32 | 76 | 28 | 67 | 44 |
+
+The dead values stay between 5 and 14% of the store, on a roomy disk. The troughs rise by 0.4 MB a second, and the entries that are never archived are 0.47 by calculation.
+In the first 300 s the value files grew by 169 MiB. With the old rule and a shorter backlog they had grown by 231, and shrank once. So the old rule had a bound too, which was too loose for the job's disk.
+
 ## The stall
 
 The figures of the old run say that one node stood, and not the disk. A thousandth of its writes is 54,000, and those were due within the stall's first 1.07 s. That is a third of the rate.
