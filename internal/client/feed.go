@@ -220,7 +220,7 @@ func (f *follower) next(ctx context.Context) (ChangeBatch, error) {
 
 // feedInterval grows with the root of the ranges, and so does what a feed costs in a second. Beyond 8,000 that grows no more.
 func feedInterval(ranges int) int64 {
-	return feedTick * int64(max(1, math.Ceil(math.Sqrt(float64(ranges)/170)), float64(ranges/1150)))
+	return feedTick * int64(max(1, math.Ceil(math.Sqrt(float64(ranges)/110)), float64(ranges/900)))
 }
 
 func (f *follower) round(ctx context.Context, latest int64, spread time.Duration) (ChangeBatch, error) {
