@@ -128,7 +128,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [the-tail-by-events](decisions/the-tail-by-events.md) | How many slow writes does a collection, a catch-up or a later freeze cost, and which switches help? |
 | [other-traffic](decisions/other-traffic.md) | What do large values, bursts and many splits and merges do to the p99? |
 | [cost-of-an-op](decisions/cost-of-an-op.md) | What does waiting for memory cost an op, in the nodes and the client, and how far is the peak from PostgreSQL's? |
-| [many-clients](decisions/many-clients.md) | Why do 64 clients halve the peak, and does a bound on a node's writes help? |
+| [many-clients](decisions/many-clients.md) | Why did 64 clients halve the peak, and what gathers their requests? |
 | [fewer-writes](decisions/fewer-writes.md) | What does spacing out a busy connection's writes gain, and which older tunings gain nothing? |
 | [sharing-the-disk](decisions/sharing-the-disk.md) | What do flushes and compactions cost the log's syncs, at full size? |
 | [log-disk](decisions/log-disk.md) | How does a store find, and trust, a log on another disk? |

@@ -4,7 +4,7 @@ A terabyte was 27,000 ranges. At 80,000 on three cores, a rebooted node never go
 This entry has what stood in the way besides [the idle ranges' logs](idle-ranges.md), and the two limits that now keep a large node's work down.
 
 Every figure is a single run on a crowded machine, whose load was 30 to 100 on 32 cores. Three nodes shared three cores unless it says otherwise, and their ranges were nearly empty.
-Nothing was measured on a quiet machine, nor on 12 cores.
+[The last section](#the-final-design-measured) has a quiet machine, and the final design.
 
 ## Why a restart collapsed
 
