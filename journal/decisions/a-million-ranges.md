@@ -192,3 +192,53 @@ The ledger's `ranges` and `merges` now leave out the rest of the cluster. The fi
 In the same run a split by hand waited 140 s for a learner whose snapshot was queued, which does not count as a stall. In the simulator, with a receiver whose work hangs, three such splits took 59 to 60 s.
 A learner that repairs nothing is now dropped 4 s after it was added, if a caller waits for a split, and they take 3.6 to 4.1 s.
 The price is the part of its snapshot that was sent, and that ranges which are split by hand under load leave their first stores later. Neither this nor the slow store's looks have been run on real nodes.
+
+## The final design, measured
+
+### Routes as one object
+
+A route was five objects and more, each reached by a pointer, and the table's map and tree led to it twice more. The collector waits for memory at each. On 300 servers every node pays that in every collection.
+`Table.Pack` now makes a decoded route one object, with its bounds inside. The table keeps its history in one list, and finds a route there by a map that has no pointers.
+
+| 2 million routes, on four cores of a busy machine | CPU to learn them | for one collection | bytes for each |
+| --- | --- | --- | --- |
+| before | 21.4 s | 2.4 s | 494 |
+| after | 17.0; and with a cheaper search of the list 15.7, 14.8, 15.5 | 0.8, 0.7, 0.8, 0.7 | 473 |
+| 200,000 routes, after | 1.3 | 0.06 | 461 |
+
+That meets the target of 20 s. The two changes were not timed apart. A fifth of what is left is asking the tree whether each route is news, in no order.
+
+### Many ranges
+
+[The guide](../../docs/sizing.md#many-ranges) has the runs of `bench/ranges.sh`. Those on 12 cores shared the quiet machine with another benchmark on other cores.
+
+| | target | measured |
+| --- | --- | --- |
+| 80,000 ranges on 12 cores: a pin; ready after a reboot | 1 s; 10 s | 0.06 s; 9.2 s |
+| on 3 cores; and after all reboot | 2 s; 30 s; 60 s | 0.10 s; 18 s; 32 s |
+| what a following backup and a feed add to an idle node there | 0.05 cores | 0.012 and 0.034; on 12 cores 0.032 and 0.042, and 0.047 for a feed of 8,000 |
+| a scan of ten keys, among 8,000 and 80,000 | 50 ms among 20,000 | 50 and 52 ms with the program's start; over HTTP 43 and 100 |
+| an idle node's reads, with checks always due | 20 MB/s | 11 at 0.1 GB; 18 to 19 at 1.1 GB |
+
+Seven of the 9.2 s are the store's rush, which does not shrink with more cores. The scan was not run at 20,000, and over HTTP it would be a little above 50 ms there: it asks each store about all of its idle ranges.
+
+A ninth of a rebooted node's CPU went into checking, by reflection, the entry that records its new incarnation. That entry is now known by its size. On four shared cores a reboot took 12.9 s before and 10.3 after, in single runs whose leaders were spread differently. The rest of the profile is flat.
+
+Measured just after the splits, an idle node took 25% of a core, and 44% beside a feed. Its leaders were probably still being spread, which takes minutes at 200 a second. So the script reboots all nodes first.
+
+### Refills
+
+Nothing was changed. The earlier runs were short of cores, and their senders rested.
+
+| on the quiet machine, by `bench/refill.sh` | bytes | MB/s | the seconds' write p99, median and worst: calm | refilling |
+| --- | --- | --- | --- | --- |
+| nodes of 4 cores, at 100,000 ops/s | 1.85 GB | 299 | 4.1, 11.1 ms | 6.7, 9.5 |
+| nodes of 8 cores, at 300,000 | 1.99 GB | 306 | 6.0, 7.7 | 7.5, 8.7 |
+
+That meets 250 MB/s. It was not run at the full 550,000, nor with more data. **No gain from more peers is shown.** With `snapshot.rate=8MiB` on shared cores, three nodes refilled at 16 MB/s and nine at 11.
+Only leaders send, and in a second run of the nine two nodes led most of the dead one's ranges, since a store has few fellows. To use them all, a follower would have to send a snapshot, or the leaders be spread first.
+
+### Memory and time to start
+
+`BenchmarkStart` with 1.8 GB opened in 0.066 s for each GB, against a target of 0.14. Filters and indexes took 8.0 MB for each GB with an ample cache, and 2.0 with a cache of 5 MB.
+So they are bounded by `node.memory`, as the target allows, and are **not a fifth** where there is room. The indexes alone are not bounded, at 0.5 MB for each GB. Lookups were not timed with the small cache.

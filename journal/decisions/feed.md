@@ -87,6 +87,24 @@ The trial had an interval of 230 ms, a spread of 147, 2,048 reads at a time, and
 It is in "client: keep a wide feed's round within half a second". What stands in the way is a read and often an entry for each busy range in each round, about 50 µs.
 A store would have to give the changes of all its busy ranges in one answer, under its floor.
 
+### Where a round's time goes
+
+A trace of the rounds at 550,000 ops/s on 8,000 ranges, with a write p99 of 26 ms, had these. The feed's delay was 429 ms at the median and **586 at p99**, and that of one key 47.
+
+| | ms |
+| --- | --: |
+| the interval | 294 |
+| asking the stores for idle ranges, of which there are almost none | 6 |
+| the rest of the time over which the reads are spread | 223 |
+| the last read's answer | 30 |
+| sorting and handing over 54,000 to 66,000 changes | 25 |
+
+So the delay is the schedule's, and the rounds did not overrun. An interval of 229 ms should then give 460. Its one run gave **791**, with a write p99 of 42 ms on a host that was busier, and the same CPU for an op.
+With 384 reads under way, a round overruns once they take over 8 ms each. "client: shorten a wide feed's rounds by a fifth" is undone by "client: take the shorter rounds of a feed back".
+
+**The target of 0.5 s is still missed.** The next thing to try costs no more reads. Cut the span in four parts whose rounds begin in turn, and give out what is below their least checkpoint.
+The reads would then be spread over the whole interval, and a change would wait for only a quarter of them, which comes to about 420 ms. It needs a merge of four cursors, within one bound on memory.
+
 ## What the storms found
 
 Neither the simulator nor the scenario `feed` has found a wrong change. One mutant survived, and was no fault: it let in a change at the key where a round ends, which has always been read already.
