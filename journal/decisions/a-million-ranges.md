@@ -224,6 +224,8 @@ Seven of the 9.2 s are the store's rush, which does not shrink with more cores. 
 
 A ninth of a rebooted node's CPU went into checking, by reflection, the entry that records its new incarnation. That entry is now known by its size. On four shared cores a reboot took 12.9 s before and 10.3 after, in single runs whose leaders were spread differently. The rest of the profile is flat.
 
+With 200,000 ranges on four shared cores, all were ready 85 s after a reboot, where they took 117 on a busier machine, and one alone after 55. A node then had 4 GB resident, with `node.memory=2GiB`.
+
 Measured just after the splits, an idle node took 25% of a core, and 44% beside a feed. Its leaders were probably still being spread, which takes minutes at 200 a second. So the script reboots all nodes first.
 
 ### Refills
