@@ -70,7 +70,7 @@ Two more changes were not timed. The replicas are no longer sorted again after e
 
 ## Collections
 
-A marking takes 135 to 160 ms of CPU, on two processors, for 220 to 300 MB. In two traces the workers and readers assisted for 5 ms at most, and the world stood still for 1.4. They were ready and had no processor for as long as a third to a half of the marking,
+A marking takes 135 to 160 ms of CPU, on two processors, for 220 to 300 MB. In two traces the workers and readers assisted for 5 ms at most, and the world stood still for 1.4. A worker was ready and had no processor for a quarter to a third of the marking,
 since the node needs five cores, the marker two, and the write barrier the rest. With four spare processors a collection cost 2,500 to 3,900 slow writes, against 2,000 to 6,800, in four tries each. That is too few to tell.
 
 - **No idle markers.** The runtime's own periodic collections use none, but a program cannot begin one: the linker refuses a reference to that period. It was not measured.
@@ -91,3 +91,34 @@ So each freeze bought the next one slack, which made its rush larger. That is by
 | Let all delays fade sooner. | A starved machine that is late every few seconds would lose its leaders each time. |
 | Do not count a rush's delays. | The survivors might then give up on each other in the midst of it. |
 | **Count them, but let them fade in a second, if all was calm when the peer was lost or came back.** | A cluster that was short of CPU is treated as before. |
+
+## The result
+
+These are single runs of a92a32ae, which has all the changes and a new profile for the compiler, by the commands in [the guide](../../docs/performance.md). Each read every key back. None failed a request or gave a wrong answer.
+**They did not take turns with the build before**, the profile was not timed by itself, and the day's other changes are in them.
+
+| | waited for the host, s | write p50, p99, p99.9 | current read p99 | µs an op | before, on other days or runs |
+| --- | --- | --- | --- | --- | --- |
+| 6 million accounts, 550,000 ops/s, a restart, 45 s | 6.6 | 3.9, 14.1, 55 | 6.5 | 27.4 | p99 25 to 67 in 32 s, and 11 to 13 in 72 s; 27 to 29 µs |
+| 1 million, 700,000, no fault | 2.3 | 4.0, 16.5, 60 | 10.5 | 22.6 | with 3 million: 3.9, 18.9, 33; 11.6; 23.3 µs |
+| 1 million, 440,000, TLS and request IDs, no fault | 1.3 | 3.6, 10.4, 24 | 5.9 | 32.2 | |
+| large values, at 70,000 of a peak of 210,000 | 0.3 | 4.0, 11.4, 16 | 5.2 | 98 | |
+| splits and merges, at 203,000 of 610,000 | 0.5 | 3.0, 7.7, 15 | 6.1 | 39 | |
+| bursts of 200,000 | the same | 2.5, 5.6, 7.7 | 3.6 | 114 | |
+
+So **the whole run shows no clear gain**, in the p99 or in CPU. In the first row the worst seconds were the first (103 ms), the drain (40, 25), and three when the node was ready (19, 24, 29). The seconds of the catch-up itself had 7 to 15, where they had had 25 to 45.
+
+With a million accounts, where the earlier run had six million and had followed four restarts, six freezes 8 s apart cost 134, 1,032, 970, 1,021, 1,099 and 1,356 ms (waited 1.1 s). The first node probably led nothing yet; that was not checked. **The limit of a second is still missed.**
+The timeout and an election take about 0.85 s, which leaves little. Nothing was recorded of why the sixth took longer.
+
+On nodes of four cores Seam peaked at 987,000 ops/s, and PostgreSQL at 609,000: 1.6 times, where 2.5 would take 6.5 µs an op in place of 10. PostgreSQL's lanes and batches were not tuned.
+The CPU that the script prints for it, 3.3 µs, is too low: its backends were exiting as they were counted. Transfers peaked at 120,400 a second, within their earlier 114,000 to 130,000.
+
+## What stands in the way
+
+| target | best | the floor | what is in the way | what to try next |
+| --- | --- | --- | --- | --- |
+| write p99 of 10 ms | 14, and 9.3 in the median second | 1.2 at the median | With no fault, 0.85% of writes are slow already. A quarter of those are collections, and the rest is not traced. | Trace a drain and the leaders' return. Keep a range's state in memory without pointers, so that a marking is short. |
+| 24 µs an op | 27.4 | 15 | The kernel has 27% of it, and prefetching 10%. No other function has 2.5%. Much is for each round, so 700,000 ops/s cost 23. | Five workers; a placement look that is not repeated while nothing has changed (2%). |
+| 700,000 ops/s within the limits | p99 16.5 | | The first second, and collections. The nodes use 16 of 24 cores. | Longer runs, in which the first second does not decide. |
+| a freeze costs a second | 0.97 to 1.36 s | 0.6, the timeout of a busy link | Thousands of elections, and the retries. | Record each store's slack through the freezes. Let ranges whose callers wait campaign first. |
