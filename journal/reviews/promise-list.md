@@ -32,7 +32,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 
 | | promise | checked by |
 | --- | --- | --- |
-| P14 | A current scan, count or batch get, through any API, is one snapshot, across ranges and pages, which its keys really passed through during the call. So are reads at the timestamp that `Instant` returns, and scans that a relay seals for many callers. | `snapshot`, `across-keys`; replay; relays: only `wide` at full size. |
+| P14 | A current scan, count or batch get, through any API, is one snapshot, across ranges and pages, which its keys really passed through during the call. So are reads at the timestamp that `Instant` returns, and scans that a relay seals for many callers. | `snapshot`, `across-keys`; replay; relays: only `wide` at full size; idle ranges: *`TestIdleRangeThatIsWrittenJoinsTheAttempt`*, *`TestSharedInstantMissesNoWriteBeforeTheLastCallerJoined`* |
 | P15 | A snapshot scan is the state at one timestamp, holds every write acknowledged before it began, and never holds back a write. | `snapshot`; replay |
 | P16 | A scan is in key order, or in reverse if that was asked for. It is within its span and limit, and says truly whether there is more, and which key is next. A count is exact at its timestamp. | `shape`; replay |
 | P17 | A recent read is exact at the timestamp that it reports. That is a few seconds old at most on a connected node, and never over a minute. | `exact-at`, `fresh`; "a few seconds": nothing yet |
@@ -110,7 +110,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P38 | A `serializable` read is answered by the contacted node's own replica, if it has one. | `alone` |
 | P58 | A read of other keys at the `header.revision` of a current etcd `Range` holds every write that was acknowledged before that `Range` began. etcd's STM and `make-mirror` rely on it. | `replay-revision` |
 | P160 | A double prints a new revision unchanged, unless its range is half a second ahead of the clock. A revision that a caller sends is never rounded. `--json` has no number that a double would round. | *`TestRevisionsSurviveADouble`*, *`TestTimestampsAreAsRoundAsTheirRateAllows`*, *`TestJSONHasNoNumberThatAScriptWouldRound`* |
-| P150 | A watch gets every change from its start on, once and in order, with its true `prev_kv` and one whole revision in each response, also when its client resumes on another node. A slow one takes bounded memory. | `etcd-watch`; the last: *`TestSlowWatcherTakesBoundedMemoryAndMissesNothing`* |
+| P150 | A watch gets every change from its start on, once and in order, with its true `prev_kv` and one whole revision in each response, also when its client resumes on another node. A slow one takes bounded memory, and holds up no other. | `etcd-watch`; the last: *`TestSlowWatcherTakesBoundedMemoryAndMissesNothing`*, *`TestQuickReaderDoesNotWaitForASlowOneOfItsRevision`* |
 | P151 | A watch's progress never goes back, and never overtakes an event. | `etcd-watch` |
 | P152 | Only "compacted" cancels a watch. After `Compact`, the etcd API refuses older revisions, and still serves that one. | `etcd-watch`; *`TestCompact`* |
 | P153 | A watch with no start gets every write that is sent after it was confirmed. A progress request is answered only once the stream has every write that was acknowledged before it. | *`TestWatch`*, *`TestProgressNeitherOvertakesNorGoesBack`* |
@@ -137,13 +137,14 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P43 | A replica that differs from a majority of independent ones is found, stops serving and is rebuilt. Any other difference stops the range until there is such a majority, or until `seam range keep` names a replica. | `corrupt`, `disputed` |
 | P186 | A replica that knows of a difference from its peers stays silent through elections, restarts, splits and merges. | *`TestWrongLeaderStaysSilentAfterItsTerm`*, *`TestKnownDifferenceEndsInAVerdictWhateverHappens`*, *`TestDifferenceFollowsItsKeysThroughASplitAndAMerge`* |
 | P44 | A whole cluster recovers from a power cut by itself. Two of three serve after one restarts while the third is dead. Rebooting machines in turn, each once `/readyz` passes, stops no range. | `restart`, `reboot-in-turn`; fault `reboot-all` |
-| P290 | With four nodes or more, a clean stop and a reboot stop no range, whenever another node dies. With three, that holds once the other is down. An image of the stop is an old disk. | `second-failure`, `rolling`; replay, with `stop` beside `restore` and `clone`; *`clean_stop_proves_itself`*, *`TestCleanRebootsBesideADeadNodeStopNoRange`*, *`TestImageOfACleanStopIsAnOldDisk`* |
+| P290 | With four nodes or more, a clean stop and a reboot stop no range, whenever another node dies. With three, that holds once the other is down. A reboot during another node's maintenance also stops none, but among three nodes, or four whose other two share a zone. An image of the stop is an old disk. | `second-failure`, `rolling`; replay, with `stop` beside `restore` and `clone`; *`clean_stop_proves_itself`*, *`TestCleanRebootsBesideADeadNodeStopNoRange`*, *`TestImageOfACleanStopIsAnOldDisk`*, *`TestTwoKeepersAreTakenOnlyIfTheyAreApartAndAFellowHasStopped`* |
 | P483 | A full stop outlasts the loss of a zone, if there are three and each has two nodes. | *`TestAFullStopOutlastsAZoneOrAMachine`*, *`TestHalfOfItsKeepersVouchForANodeThatHasNotRebooted`*; from outside: nothing yet |
 | P291 | While a dead node is being replaced, its fellows may lose power. If it returns first, it votes again without a copy. If a fellow is lost first, a salvage keeps every write. | `second-failure`; *`dead_voter_is_dropped_early`*, the simulator's rehearsals |
 | P303 | At version 4 a write waits for one sync on each voter, and P1 and P42 still hold. A torn last write is not taken for damage, and one bad page of an acknowledged write loses nothing. | `fsync`, `corrupt`; replay, with `power-…` and `slow-hail`; *`TestEveryStateOfACopiedWrite`*, *`TestBadEndOfEveryLogWithCopiesLosesNoWrite`* |
-| P304 | A value that is kept apart from its key outlasts power cuts and the freeing of its neighbors. A value file that is lost, swapped or damaged is found. Dead values' space returns. | `space`, `corrupt`, fault `damage`; replay, with `power-…`; *`TestPowerCutsCostNoValueAndLeaveNoFile`*, *`TestValueFileThatIsLostOrSwappedIsFoundAtTheStart`*, *`TestStormsWhileValuesAreGathered`*. A power cut of real processes while values are being freed: nothing yet. |
+| P304 | A value that is kept apart from its key outlasts power cuts and the freeing of its neighbors. A value file that is lost, swapped or damaged is found. Dead values' space returns, also on a busy node. | `space`, `corrupt`, fault `damage`; replay, with `power-…`; *`TestPowerCutsCostNoValueAndLeaveNoFile`*, *`TestValueFileThatIsLostOrSwappedIsFoundAtTheStart`*, *`TestStormsWhileValuesAreGathered`*, *`TestBusyStoreKeepsItsDeadValuesBounded`*. A power cut of real processes while values are being freed: nothing yet. |
 | P45 | Under overload a node keeps serving, within 1.25 times `node.memory`. One client can neither fill its memory, nor end it, nor shut the others out. | `overload…`, `hostile`, `costly`, `intruder`. Broken: `flood-of-large-writes`. |
-| P172 | A crowd of large lists waits in turn, and all are answered. A node that turns away an unlimited Go client hands over its leaders. | *`TestEveryListOfACrowdIsAnswered`*, *`TestNodeThatTurnsClientsAwayGivesUpItsLeaders`* |
+| P172 | A crowd of large lists waits in turn, and all are answered, but one whose turn would come after its deadline is refused at once. A node that turns away an unlimited Go client hands over its leaders. | `swamped`; *`TestEveryListOfACrowdIsAnswered`*, *`TestListWhoseTurnWouldComeTooLateIsRefusedAtOnce`*, *`TestNodeThatTurnsClientsAwayGivesUpItsLeaders`* |
+| P490 | A busy node leaves a Go client's connection unread for 20 ms at most, and holds back no answer for want of a further request. | *`TestOnlyAThinBusyStreamRests`*, *`TestHeldAnswersNeedNoFurtherRequest`*; under faults: nothing yet |
 | P59 | A node's Raft logs stay within `log.max-bytes`, and its staged snapshots within `snapshot.max-staged-bytes`, but for one large snapshot alone. | `TestLogsStayWithinTheirSettingUnderFastWrites` and `TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile`, for the logs. |
 
 ## A lost majority
@@ -174,6 +175,8 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | `backup-partial`; *`TestBackupGoesOnBesideALostRange`* |
 | P220 | An archival deletes only versions that it has read back from its place, whenever it is killed and whatever is written meanwhile. A feed marks just those deletions. | `archive`; *`TestLateWritesStayAndFeedsMarkTheRest`*, *`TestRunThatStopsAfterAnyFileLosesNothing`*, *`TestNothingIsDeletedUnlessItIsReadBack`* |
 | P301 | A following backup of an idle cluster writes almost nothing, and its place still has every write. A copy of the cluster that writes there is seen as a fork. | *`TestIdleClusterWritesAlmostNoBackups`*, *`TestBackupSkipsIdleRangesAndHasEveryWrite`*, *`TestCopyOfAnIdleOwnerIsSeen`*, *`TestArchivedManifestIsJudgedByItsName`* |
+| P488 | After two copies of a cluster have raced to back up, a restore of either one's times refuses until the operator chooses. That holds if one manifest is archived or damaged, unless it is a full backup of a later time than the other. | *`TestRestoreAsksAboutARivalThatCannotBeRead`*, *`TestNoArchivingHidesARivalThatANameShows`*; from outside: nothing yet |
+| P489 | `seam restore --deleted-from` brings back just the keys that were deleted in that period, each with the value that it lost, also beside a range with no majority. | *`TestDeletedKeysAreFoundBesideALostRange`*; from outside: nothing yet |
 | P302 | Seam asks no metadata service for credentials unless it is told to use a role. | *`TestRoleIsUsedOnlyWhenAskedAndKeptUntilItExpires`*, against a mock |
 
 ## Feeds
@@ -233,7 +236,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P276 | `range.max-bytes` holds among any number of ranges if it is set. Consistency checks read under 20 MB a second on a node. | *`TestRangesGrowWithTheirNumberUnlessTheLimitIsSet`*, *`TestChecksReadLittleAtAnySizeAndKeepUpWithTheirTurns`*. No run has had such a node. |
 | P486 | Beyond 10,000 replicas on a node, a range that a caller asks for elects its leader before the idle ones. | *`TestIdleRangesFailOverInTurnUnlessTheyAreWanted`* |
 | P245 | A key under `--expire-after` is deleted, and never before it has gone unwritten for that long. A sweeper that was paused deletes nothing by an old scan or a stale policy. | `expiry`; *`TestStormsWithExpiry`*, *`TestKeysExpireAndNeverEarly`*, *`TestNoKeyAgesByALeapOfTheClock`*, *`TestPausedSweeperDeletesNothingThatIsNoLongerDue`* |
-| P482 | Keys expire however often nodes restart. Those that are there when a policy is set, or are restored, count as written then. | `expiry`; *`TestKeysExpireThroughRestartsAndNeverEarly`*, *`TestAgesOutlastRestarts`* |
+| P482 | Keys expire however often nodes restart. Those that are there when an expiry is set, set again or shortened, or are restored, count as written then. | `expiry`; *`TestKeysExpireThroughRestartsAndNeverEarly`*, *`TestAgesOutlastRestarts`*; set again or shortened: only *`TestExpiryThatIsSetAgainBeginsAnew`*, *`TestExpiryThatIsShortenedBeginsAnew`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
 | P305 | `seam certs list` shows each certificate once, with its true state. A node warns before a caller's certificate expires. | *`TestListShowsEachCertificateOnceEvenIfItsFolderIsGone`*, *`TestCallerCountsUntilItRenewsOrStaysAwayOrIsRevoked`* |
 | P385 | An append-only certificate creates and reads under its prefix, and never changes or deletes there, through any API. Of racing puts one succeeds, and a repeat gets its first answer. No node of 0.3 takes it for more. | `append-only`; *`TestAppendOnlyPutsCreateOnce`*, *`TestAppendOnlyEntriesNeverChange`*, *`TestAppendOnlyIsNeverTakenForMore`* |
