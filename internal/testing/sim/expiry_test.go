@@ -15,8 +15,46 @@ import (
 func TestStormsWithExpiry(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, slices.Collect(Seeds(FirstExpirySeed, 8)), false)
-	if t.Log(total); total.Stores[dueSinceAStart] == 0 && !t.Failed() {
-		t.Error("no node went by the marks from before its start")
+	if t.Log(total); total.Stores[versionsDue] == 0 && !t.Failed() {
+		t.Error("no version was due")
+	}
+}
+
+// R72. A node that stays up is nearly always the first to call a version due, so a storm seldom judges the saved marks. Here none stays up.
+func TestMarksFromBeforeABlackoutAreTrueAndServe(t *testing.T) {
+	t.Parallel()
+	const life, month = 40 * time.Second, 720 * time.Hour
+	for seed := range uint64(12) {
+		c := New(Config{Seed: seed + 1, Nodes: 3, Workers: 1, Zones: 3, Settings: settings.Default(), Keys: []string{"a"}, Expiry: true})
+		c.ages = ageWatch{storm: new(workload), puts: map[string][]*stamped{}, verdicts: map[string][]verdict{}}
+		writeFor := func(d time.Duration) {
+			for end := c.now + d; c.now < end && c.Err() == nil; c.RunFor(c.between(100*time.Millisecond, 500*time.Millisecond)) {
+				c.require(mutate("a", &seampb.Mutation{Kind: seampb.Mutation_PUT}))
+			}
+		}
+		c.RunFor(5 * time.Second)
+		c.setExpiry(keys.Span{}, life)
+		writeFor(life / 4)
+		early := len(c.ages.puts["a"])
+		writeFor(life / 2)
+		for _, n := range c.Nodes {
+			n.Crash([]Crash{Kill, PowerLoss}[seed%2])
+		}
+		c.RunFor(c.between(time.Millisecond, time.Second))
+		wrong := c.Nodes[seed/2%3]
+		wrong.Skew = []time.Duration{0, month, -month}[seed/4]
+		wrong.SetRates(0, pick(c, 0, -50, 25, 200))
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		writeFor(life + life/4) // until the new marks are due too
+		counts := c.Close()
+		if c.Err() != nil {
+			t.Fatalf("seed %d: %v", seed, c.Err())
+		}
+		if due := int(counts.Stores[dueSinceAStart]); early == 0 || due < early {
+			t.Errorf("seed %d: %d versions had lived half of their life before the blackout, and %d were due by the marks from before it", seed, early, due)
+		}
 	}
 }
 
