@@ -2232,3 +2232,16 @@ A model that wrote none of these read the changed tests and oracles, through d6d
 
 That reader changed two tests itself, and nobody else has checked this. `TestMarksServeOnlyTheKeysThatWereRead` and `TestMarksOfOneHalfServeNoOtherKeys` cut a policy in two by shortening half of it, which now begins anew.
 They lengthen it instead, with bounds of the same width. Their mutants are still caught.
+
+## A case of expiry that storms reached by luck
+
+| test | change | why |
+| --- | --- | --- |
+| `TestStormsWithExpiry` | Its seeds, storms and oracle are the same, and it requires that some version was due. Its demand that a node go by marks from before its start has moved to `TestMarksFromBeforeABlackoutAreTrueAndServe`. | None of its eight seeds reached that case any more. |
+| `TestMarksFromBeforeABlackoutAreTrueAndServe` | New. Every node is killed or loses power amid writes, and one may come back with wrong clocks. The same oracle judges it. Each of its 12 seeds must reach the case 30 times or so, once for each version of the first ten seconds. | The old demand was one case in eight seeds. Each seed now has 73 to 81. |
+
+Only the first verdict on a version is counted. A node that starts takes the saved marks as two seconds younger, so one that stayed up is nearly always first.
+The case therefore needs nearly all nodes to start again within a life of 12 s at most, and any change of timing deals the storms anew.
+At 45922ab1, 3 of the 8 seeds reached it, and one of them had 127 of the 148 cases. At 551eddd0, 2 of 24 did, and neither is among the eight.
+The first guess, that it went when a shortened expiry began anew, was wrong: 45922ab1 is that commit. The commit that moved the seeds was not searched for; none between the two touches the marks.
+The new test catches two new mutants, `saved-ages-are-too-great` and `saved-marks-are-ignored`, and the storms still catch `mark-is-due-early`.
