@@ -2245,3 +2245,15 @@ The case therefore needs nearly all nodes to start again within a life of 12 s a
 At 45922ab1, 3 of the 8 seeds reached it, and one of them had 127 of the 148 cases. At 551eddd0, 2 of 24 did, and neither is among the eight.
 The first guess, that it went when a shortened expiry began anew, was wrong: 45922ab1 is that commit. The commit that moved the seeds was not searched for; none between the two touches the marks.
 The new test catches two new mutants, `saved-ages-are-too-great` and `saved-marks-are-ignored`, and the storms still catch `mark-is-due-early`.
+
+## Ranges that merged under the sequencer's test
+
+| test | change | why |
+| --- | --- | --- |
+| `TestSpreadAddsStayInOrderAsTheirSequencerDies` | `range.merge-after` is an hour, and was the default of a minute. Its payments, kills, limits and checks are the same. | It failed once under the race detector on crowded cores, with "node 0 gets no tickets". It needs each node to lead a range, since only a leader coordinates. Its four tiny ranges rightly merge into one after a minute. |
+
+The failure was reproduced with 14 copies under the race detector on four cores, which printed the leaders and tickets as they went.
+17 runs gave every node 50 tickets within 179 payments. In 3, the ranges merged first: from then on the one leader got a ticket for each payment, and another node stayed at 43 to 48.
+The first guesses were wrong. Neither the new choice of sequencer nor the queue on a credited key kept tickets from a node that led.
+A slow run used to kill nodes with only one coordinator left. Now all three can coordinate throughout, as in a quick run. A slow run no longer meets a merge by chance.
+The changed test passed 26 of 26 runs, with 17 processes on four cores. The 14 under the race detector took 86 to 117 s.

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
@@ -30,7 +31,10 @@ func tickets(t *testing.T, cluster *testcluster.Cluster, node int) int {
 func TestSpreadAddsStayInOrderAsTheirSequencerDies(t *testing.T) {
 	t.Parallel()
 	const inARow = 50
-	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 3, Secure: true, Settings: func(s *settings.Settings) { s.TxnSpreadFrom = 1 }}), t.Context()
+	cluster, ctx := testcluster.Start(t, testcluster.Config{Nodes: 3, Secure: true, Settings: func(s *settings.Settings) {
+		// Each node must go on leading a range. These are tiny, and would merge into one after a minute.
+		s.TxnSpreadFrom, s.RangeMergeAfter = 1, time.Hour
+	}}), t.Context()
 	cluster.WaitHealthy()
 	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), TLS: cluster.TLS(certs.Admin)})
 	check(t, err)
