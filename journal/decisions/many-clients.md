@@ -3,7 +3,7 @@
 ## The problem
 
 With 64 clients three nodes keep about half of the peak that they have with 4. The aim was 85%.
-[Gathering at both ends](#gathering-at-both-ends) meets that where the clients offer enough, and **misses it with 1,536 requests in flight**. The sections before it are the attempts that failed.
+[Gathering at both ends](#gathering-at-both-ends) about reaches that where the clients offer enough, and **misses it with 1,536 requests in flight**. The sections before it are the attempts that failed.
 
 A write to a socket costs about 7 µs on these virtual machines, going by the profiles. That is most of what a whole request costs in a large batch. Each of many clients has few requests at a time, so nearly every one has packets of its own.
 With 64 clients, writing to them took 19% of a node's profile, and reading its sockets 8%.
@@ -118,6 +118,15 @@ These single runs shared the quiet machine with another benchmark on other cores
 | 230,000 offered | **195,000; 402, 745 ms** | all; 16, 65 ms |
 
 The cost is in quick reads near saturation: at 170,000 the follower reads' p99 rose from 22 ms to 39. Nodes of two cores got 302,000 against 249,000 with 1,536 in flight, and gained nothing with 256 clients, where the driver's 14 cores may have been the limit.
+
+The final code then took turns with itself, with both waits switched off. The host was busy: the set waited 148 s for it in 245. No request failed, and no answer was wrong.
+
+| thousands of ops/s | 4 clients | 64, with neither | 64, as built | against 4, by the medians |
+| --- | --- | --- | --- | --- |
+| 12,288 in flight | 218, 253, 271 | 278, 213, 155 | 377, 277, 200 | 109%, and **74%** in the worst turn |
+| 1,536 | 331, 199, 190 | 85, 93, 92 | 96, 101, 104 | **51%** |
+
+So it gains 29 to 36% in each pair at the larger load, and 10 to 14% at the smaller. The ratio to 4 clients is too noisy to show more than that 85% is about reached at the larger: by these medians the old code had 84%, and in the other sets 61 to 69.
 
 ### What failed on the way
 
