@@ -244,3 +244,5 @@ Only leaders send, and in a second run of the nine two nodes led most of the dea
 
 `BenchmarkStart` with 1.8 GB opened in 0.066 s for each GB, against a target of 0.14. Filters and indexes took 8.0 MB for each GB with an ample cache, and 2.0 with a cache of 5 MB.
 So they are bounded by `node.memory`, as the target allows, and are **not a fifth** where there is room. The indexes alone are not bounded, at 0.5 MB for each GB. Lookups were not timed with the small cache.
+
+The figures for backups were not renewed. The run beside a backup was void, since its folder had not been made, and there was no time for another.
