@@ -13,7 +13,7 @@ The servers ran three builds in turn. The last was that of "store: pass the dire
 | Half of the drivers' splits of the cold journal timed out, at 4,500 splits a second in all. | Not traced. A few servers did not answer for 10 s. | They were repeated. |
 | No driver could start beside 516,000 ranges. | It fetched every route within 2 s, to count merges. | It lists its own ledger's ranges. |
 | An idle cluster held 600 to 2,600 elections a second. | A store that was judged slow handed over 1,700 idle leaders, which made it slower. Every node had to learn each change. | Beyond 1,000 replicas, an idle range stays with a slow store. Idle, it then held 70 a second, and under load 210. |
-| After a restart some servers burned 2 to 12 cores for minutes, and two took two minutes to stop. | Readiness searched all the gaps of the directory for each range, while the directory was still arriving. | It passes them once. |
+| After a restart some servers burned 2 to 12 cores for minutes, and two took two minutes to stop, probably for that reason. | Readiness searched all the gaps of the directory for each range, while the directory was still arriving. | It passes them once. |
 
 The last two were mended together. With the last build, 301 of the 303 that had started were ready when first asked, after 91 s. The build before had 78 ready after 38 s, 293 after 69 s and all after 103 s.
 The machine whose servers were slow to stop was left out, so the run had 303.
