@@ -126,3 +126,10 @@ They were built without cgo, and their tests were not run with no mutant.
 | `R17 sealed` | Probably, every track had been logged further by the time that the random test crashed. | `TestFlushedChangesHaveTheirRecord`, which crashes right after a flush. |
 | `size records` | Records have got a second limit, which the mutant left in. | It takes out both. Each also has a mutant and a unit test of its own. |
 | `memory released-once` | The second wipe panicked too, on a negative index. | The same test, which requires the reason. |
+
+## The whole table before 0.4
+
+It had 1,259 mutants at cdf00101, and took 50 minutes, ten at a time on crowded cores. 1,248 were caught, 5 are spare guards, and 6 survived. None of those showed a bug: five tests had stopped reaching their guards, and one mutant was stale.
+All six are caught now. Mutants that were added later were run by themselves, and the table was not run again.
+
+A first attempt was stopped after 170, since their builds had left 9 GB in the cache. Each now builds in a linked copy of it. The controls ran one after another, and now run side by side.

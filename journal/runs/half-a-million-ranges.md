@@ -9,7 +9,7 @@ The servers ran three builds in turn. The last was that of "store: pass the dire
 
 | what | why | now |
 | --- | --- | --- |
-| The first load failed: splits timed out after 30 s. | 1,000 callers wrote to the three founders. A range that is about to split first moves off a crowded store, and one such learner waited 140 s for its snapshot. This probably also lost the second run. | The run went on after `seam range split`, once the ranges had spread. [The known issues](../../docs/known-issues.md) have what is left of it. |
+| The first load failed: splits timed out after 30 s. | 1,000 callers wrote to the three founders. A range that is about to split first moves off a crowded store, and one such learner waited 140 s for its snapshot. This probably also lost the second run. | The run went on after `seam range split`, once the ranges had spread. A split that a caller waits for now drops such a learner after 4 s. That was tried only in the simulator. |
 | Half of the drivers' splits of the cold journal timed out, at 4,500 splits a second in all. | Not traced. A few servers did not answer for 10 s. | They were repeated. |
 | No driver could start beside 516,000 ranges. | It fetched every route within 2 s, to count merges. | It lists its own ledger's ranges. |
 | An idle cluster held 600 to 2,600 elections a second. | A store that was judged slow handed over 1,700 idle leaders, which made it slower. Every node had to learn each change. | Beyond 1,000 replicas, an idle range stays with a slow store. Idle, it then held 70 a second, and under load 210. |
