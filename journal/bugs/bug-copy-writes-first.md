@@ -1,6 +1,6 @@
 # The backups of copies that wrote first were restored as the real ones
 
-This bug is open.
+What is left of this bug is [outside the fault model](../../docs/guarantees.md#outside-the-fault-model): the manual forbids copies to reach the place.
 
 What is left (`copy-writes-first`) is that the first to write keeps the place. No rule can change that.
 
@@ -25,4 +25,4 @@ Until the second copy has tried to back up, the first is all that the place can 
 **The cost.** A drill that comes second, and so did no harm before, now also stops prunes and plain restores until the file is deleted.
 
 **The test** is `TestBackupsOfCopiesThatWroteFirstAreNotRestoredUnasked`. Its forerunner required the real cluster to keep the place, which is the choice that no rule can make.
-That test, `TestCopiesThatBackUpFirstLeaveThePlaceToTheRealCluster`, stays as the expected failure `copy-writes-first`.
+That test, `TestCopiesThatBackUpFirstLeaveThePlaceToTheRealCluster`, stayed as the expected failure `copy-writes-first`, until [it was deleted](../reviews/changed-fault-tests.md#edges-of-the-fault-model).

@@ -2257,3 +2257,26 @@ The failure was reproduced with 14 copies under the race detector on four cores,
 The first guesses were wrong. Neither the new choice of sequencer nor the queue on a credited key kept tickets from a node that led.
 A slow run used to kill nodes with only one coordinator left. Now all three can coordinate throughout, as in a quick run. A slow run no longer meets a merge by chance.
 The changed test passed 26 of 26 runs, with 17 processes on four cores. The 14 under the race detector took 86 to 117 s.
+
+## The last reading for release 0.4
+
+A model that wrote none of these read them, through 1ca35a1f. It ran the 21 mutants that name them or were changed with them, and all were caught. The last five tests and the mutant `size records` had not been listed.
+
+| test | verdict |
+| --- | --- |
+| `TestMarksServeOnlyTheKeysThatWereRead`, `TestMarksOfOneHalfServeNoOtherKeys` | As strict. Both halves still keep one ID, the bounds are as wide, and their three mutants are caught. |
+| `TestLostRangeHoldsUpNoBystander` | As strict. It waits for one more condition before its fault, and all after that is the same. It passed 3 runs. The cause of its failure is still only inferred, and a move could yet begin and end between the reading and the cut. |
+| `TestAFullStopOutlastsAZoneOrAMachine` | Stricter. The first 300 orders are the same. |
+| The tests of `joined-add-lock`, `late-words` and `released-once` | Stricter. The first no longer plays a caller's retry, which had hidden the wrong answer. |
+| The mutants `R13 timeout` and `R17 sealed` | As strict. The first lost a comparison with -1, which no deadline ever is. Each new test fails for the guard's own reason. |
+| The engine's helper `collect` | As strict. A replica sweeps by `PinForScan` too. |
+| The runner's slots | As strict. Each test still runs once, and none is repeated. The storms that went from eight cores to four have the same demands, though their nodes run fewer threads at once. |
+| The runner's limit on a job | **Looser** for a job without a slot: 45 minutes, and not 15. A hang still fails it, but a simulation that became twice as slow might not. Those tests judge by simulated time, so no verdict depends on it. |
+| `TestStormsWithExpiry`, with `TestMarksFromBeforeABlackoutAreTrueAndServe` | Stricter together. The seeds and the oracle are the same, and the case is required in each of 12 seeds, where it was once in eight. No test now requires it amid a storm's other faults. |
+| `TestSpreadAddsStayInOrderAsTheirSequencerDies` | As strict. The setting keeps the test's premise, that each node leads a range, and changes nothing in a run of under a minute. This one was only read. |
+| `TestIdleRangeAmongManyLeavesASlowStoreOnceItIsUsed` | Stricter. It uses every idle range, the last two in a calm cluster, within the same 3 s. |
+| `TestPaymentThatWaitsForASlowRangeKeepsNoFeeFromOthers` | Its load changed, from a closed loop to 12 payments, of which three quarters must still be answered. It had missed its mutant, and now catches it, so it is stricter where it matters. |
+| `TestCrowdOfCreditsTakesTurnsWithOneWhoNeedsTheTotal` | Stricter. Debits come every millisecond, answered or not, and the limits are the same. That showed a fault, which was fixed. |
+| `TestOneThatWaitsToAddKeepsOutOnlyThoseWhoCouldNotShare` | Stricter, by two cases. |
+| `TestKeyThatIsContendedAgainIsKeptTogetherForLonger` | As strict, for a rule that was changed on purpose. `TestFewTransactionsTryAKeyThatWasContendedTwice` has the rest. |
+| The mutant `size records` | It now takes out both guards, and each has a mutant of its own. |

@@ -195,7 +195,8 @@ func requireNoBranch(ctx context.Context, b Bucket, names []Name, before int64) 
 }
 
 // compareAuthors is requireNoRival among signed manifests. A copy continues only its own, so it reads just
-// the one in question, those on either side, and both ends of each run. It compares each with that one, and with the last that it read.
+// the one in question, those on either side, and both ends of each run. It compares each with that one, with the last that it read,
+// and with the full backup before that one, since changes know no authors from before they begin.
 // One that cannot be read is judged by its name, so that archiving a manifest never settles a race.
 func compareAuthors(ctx context.Context, b Bucket, names []Name, n Name) error {
 	own, err := ReadHead(ctx, b, n)
@@ -213,7 +214,7 @@ func compareAuthors(ctx context.Context, b Bucket, names []Name, n Name) error {
 	}
 	continues := func(j int) bool { return 0 < j && j < len(names) && names[j].Since == names[j-1].Timestamp }
 	i := slices.Index(names, n)
-	before, k := own, i
+	before, k, full := own, i, -1
 	heads, unread := map[int]*Manifest{}, []int(nil)
 	for j, other := range names {
 		distant := j < i-1 || j > i+1
@@ -235,9 +236,15 @@ func compareAuthors(ctx context.Context, b Bucket, names []Name, n Name) error {
 		if rivals(before, m) {
 			note(k, j, false)
 		}
-		before, k, heads[j] = m, j, &Manifest{Since: m.Since, Timestamp: m.Timestamp, Author: m.Author, Authors: m.Authors}
+		before, k, heads[j] = m, j, &Manifest{Since: m.Since, Timestamp: m.Timestamp, Author: m.Author, Authors: m.Authors, Cluster: m.Cluster}
+		if j < i && other.Full() {
+			full = j
+		}
 	}
 	for _, k := range slices.Sorted(maps.Keys(heads)) {
+		if full >= 0 && rivals(heads[full], heads[k]) {
+			note(full, k, false)
+		}
 		for _, j := range unread {
 			if heads[k].doubts(names[j]) {
 				note(j, k, true)

@@ -269,3 +269,18 @@ func TestNoArchivingHidesARivalThatANameShows(t *testing.T) {
 		}
 	}
 }
+
+// A drill's own place has been copied into the real one, and its first backup archived. Only its later full backups know the earlier times.
+func TestChangesAreRefusedIfTheirFullBackupHasARival(t *testing.T) {
+	b, real := InMemory(), new(Authors)
+	writeChain(t, b, real, 0, 0, 10)
+	drill := real.CloneVT()
+	writeChain(t, b, real, 10, 10, 12)
+	writeChain(t, b, drill, 10, 0, 14, 16)
+	writeChain(t, b, drill, 16, 0, 18, 20, 22)
+	for _, at := range []int64{18, 20, 22} {
+		if reach, err := ReadReach(t.Context(), archived{b, []Name{{0, 14}}}, at); err != nil || reach.Fork != 10 {
+			t.Errorf("at %d: %v, %v", at, reach, err)
+		}
+	}
+}
