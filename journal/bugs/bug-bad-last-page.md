@@ -1,6 +1,6 @@
 # A bad last page of every log passed for a torn write
 
-This bug is open.
+What is left of this bug is [outside the fault model](../../docs/guarantees.md#outside-the-fault-model): it takes the loss of synced writes on most of a range's disks. Its expected failure has been deleted.
 
 What is left (`tail-lost-with-its-mark`) [cannot be detected](#what-no-store-can-detect).
 

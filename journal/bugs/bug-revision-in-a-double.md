@@ -1,6 +1,6 @@
 # Revisions did not survive a double
 
-This bug is open.
+What is left of this bug is [a limit of the etcd API](../../docs/etcd.md), in callers that compute with doubles. Its expected failure has been deleted.
 
 The review of the manual's limits found it.
 

@@ -1,9 +1,9 @@
 # A salvage loses the writes that no surviving store can read
 
-This bug is open.
+This is [outside the fault model](../../docs/guarantees.md#outside-the-fault-model): every disk that had the write has lost it. Its expected failure has been deleted.
 
 It is `salvage-of-damaged-stores`, and was left by [the salvage of stores that cannot open](bug-two-stores-cannot-open.md#fixed-the-salvage-lost-what-they-held). The report lists every span that it touches.
-`TestSalvageKeepsAWriteThatEveryStoreHasLost` is expected to fail.
+`TestSalvageKeepsAWriteThatEveryStoreHasLost` was expected to fail.
 
 ## What was readable, and is now saved
 
