@@ -1794,3 +1794,157 @@ Six salvages ran afterwards with the nodes of 91251bba, which differs only in a 
 The check is partial. Of the script's 86 runs, 14 were not made: `disk-needed`, `unmended`, `stranded-1`, `spilled-ids`, `held-scan`, `five-mixed`, `five`, `policies`, `backup`, `restored-odd`, `restored-five`, `feed`, `backup-partial`, `wide`.
 P45 was shown only by `overload-large` and `intruder`, and the part of P53 about overload not at all. The packages for TypeScript and Python were not driven, and no record of clients' requests was made apart from `seam-chaos`.
 No run aims at a cursor's limit of bytes (P484), a full stop that loses a zone (P483), a standby at a fork (P479), a removal beside a lost range (P485) or very many replicas (P486).
+
+## The twenty-fifth check
+
+This is the last check before 0.4. It began on 828818e2, and went on with 3b27bd7c, whose code differs only by [a fix to restores beside a fork](../bugs/drill-place-synced-back.md). Both were built with their profile.
+All 88 runs of the script were made, with its arguments and new seeds, and so were nine other scenarios. Every run with a backup or a standby was made on 3b27bd7c, eight of them for the second time. Eight short scenarios were dealt to two queues, and so also ran twice.
+Of these 113 runs, 111 passed. None showed a lost write or a wrong answer.
+
+Five runs at a time shared eight cores, and a few short ones three to four cores. Other tests used some of the same cores, and the load average was mostly 140 to 240. `swamped` and the three of overload ran in turn on eight cores, and `wide` came last, on thirty.
+Operations are the recorded ones, plus those that were replayed. A scenario with few judges its own load.
+
+| run | commit | seed | operations | |
+| --- | --- | --- | --- | --- |
+| `access` | 3b27bd7c | 84218365 | 24,358 | passed |
+| `alone` | 3b27bd7c | 545438114 | 10,849 | passed |
+| `append-only` | 3b27bd7c | 279366450 | 101,384 | passed |
+| `append-only` | 3b27bd7c | 48583102 | 91,969 | passed |
+| `archive` | 3b27bd7c | 242839952 | 85,354 | passed |
+| `backup` | 3b27bd7c | 860595593 | 37 | passed |
+| `backup` | 828818e2 | 417139164 | 37 | passed |
+| `backup-encrypted` | 3b27bd7c | 33052107 | 37 | passed |
+| `backup-partial` | 3b27bd7c | 789728708 | 28 | passed |
+| `backup-partial` | 828818e2 | 611748799 | 28 | passed |
+| `backup-partial-encrypted` | 3b27bd7c | 426322886 | 28 | passed |
+| `backup-places-encrypted` | 3b27bd7c | 529749658 | 28 | passed |
+| `backup-places-encrypted` | 828818e2 | 69297239 | 28 | passed |
+| `bank` | 3b27bd7c | 973338249 | 19,406 | passed |
+| `bank-load` | 3b27bd7c | 415488125 | 37 | passed |
+| `bank-load-spread` | 828818e2 | 330760964 | 37 | passed |
+| `bank-spread` | 828818e2 | 534359747 | 12,729 | **failed** |
+| `cards` | 828818e2 | 519845542 | 76,378 | passed |
+| `clean-stops` | 828818e2 | 274345027 | 14,068 + 15,705 | passed |
+| `clocks` | 3b27bd7c | 991263889 | 12,492 + 17,000 | passed |
+| `copies` | 828818e2 | 729241293 | 61,284 | passed |
+| `corrupt` | 828818e2 | 633575109 | 4,038 | passed |
+| `costly` | 3b27bd7c | 723369968 | 10 | passed |
+| `dated-ids` | 3b27bd7c | 830241774 | 6,668 | passed |
+| `dead-coordinators` | 3b27bd7c | 564870350 | 2,173 | passed |
+| `dead-coordinators-spread` | 828818e2 | 178624865 | 2,579 | passed |
+| `deposed` | 3b27bd7c | 735542344 | 17,678 | passed |
+| `deposed` | 3b27bd7c | 875010776 | 16,647 | passed |
+| `disk-all-full` | 828818e2 | 437376970 | 780 | passed |
+| `disk-needed` | 828818e2 | 716109177 | 278 | passed |
+| `disputed` | 3b27bd7c | 748217030 | 128 | passed |
+| `elastic` | 3b27bd7c | 228365365 | 262,336 | passed |
+| `etcd-watch` | 3b27bd7c | 283201069 | 49,841 | passed |
+| `every-fault` | 828818e2 | 665064155 | 189,021 | passed |
+| `every-fault-spread` | 828818e2 | 240740447 | 123,306 | passed |
+| `every-fault-tls` | 3b27bd7c | 347515240 | 178,150 | passed |
+| `expiry` | 828818e2 | 552196869 | 135,533 | passed |
+| `failover` | 3b27bd7c | 996494153 | 14,032 | passed |
+| `feed` | 3b27bd7c | 928921850 | 37 | passed |
+| `feed-copy` | 3b27bd7c | 953478569 | 48,120 | passed |
+| `five` | 3b27bd7c | 412972609 | 47,670 | passed |
+| `five-ledger` | 3b27bd7c | 87921656 | 55 | passed |
+| `five-mixed` | 3b27bd7c | 288901359 | 15,237 + 18,290 | passed |
+| `five-power` | 3b27bd7c | 730342166 | 8,865 + 8,613 | passed |
+| `fold-one-down` | 3b27bd7c | 149026334 | 38,316 | passed |
+| `forger` | 3b27bd7c | 897980465 | 48,076 | passed |
+| `forgetful-reboot` | 3b27bd7c | 810419987 | 19,973 | passed |
+| `forgetful-reboot` | 3b27bd7c | 838349262 | 20,278 | passed |
+| `fsync` | 828818e2 | 437387144 | 435 | passed |
+| `gatherers` | 3b27bd7c | 788159278 | 36,068 | passed |
+| `held-scan` | 3b27bd7c | 203198401 | 94 | passed |
+| `hostile` | 3b27bd7c | 51932393 | 10 | passed |
+| `intruder` | 3b27bd7c | 404284325 | 118,683 | passed |
+| `kept` | 3b27bd7c | 90182515 | 24,514 | passed |
+| `large-values` | 828818e2 | 613419506 | 15,196 + 15,876 | passed |
+| `limited` | 3b27bd7c | 117037426 | 13,369 + 12,411 | passed |
+| `limp` | 3b27bd7c | 165663627 | 138,369 | passed |
+| `mixed` | 828818e2 | 689091805 | 19,084 + 21,544 | passed |
+| `mixed-spread` | 828818e2 | 336278784 | 13,033 + 12,172 | passed |
+| `overload` | 828818e2 | 405016226 | 28 | **failed** |
+| `overload-etcd-crowd` | 828818e2 | 715634840 | 28 | passed |
+| `overload-large` | 828818e2 | 670920740 | 28 | passed |
+| `pins` | 3b27bd7c | 510637282 | 20,970 + 24,313 | passed |
+| `policies` | 3b27bd7c | 293485483 | 29,865 | passed |
+| `power` | 828818e2 | 985791647 | 14,535 + 17,818 | passed |
+| `reboot-in-turn` | 3b27bd7c | 325610941 | 53,413 | passed |
+| `restored` | 3b27bd7c | 301226902 | 7,727 + 18,398 | passed |
+| `restored` | 828818e2 | 52590992 | 8,646 + 23,939 | passed |
+| `restored-encrypted` | 3b27bd7c | 267376987 | 6,746 + 13,803 | passed |
+| `restored-five` | 3b27bd7c | 330106462 | 5,358 + 10,508 | passed |
+| `restored-odd` | 3b27bd7c | 853749967 | 6,980 + 16,161 | passed |
+| `restored-odd` | 828818e2 | 192124114 | 7,611 + 15,148 | passed |
+| `restored-spread` | 3b27bd7c | 243087393 | 5,133 + 11,217 | passed |
+| `restored-spread` | 828818e2 | 85132211 | 5,429 + 9,116 | passed |
+| `rolling` | 828818e2 | 816345143 | 28 | passed |
+| `salvage` | 3b27bd7c | 236796460 | 7,469 + 18,144 | passed |
+| `salvage-clock` | 3b27bd7c | 241874289 | 28 | passed |
+| `salvage-merges` | 3b27bd7c | 789640469 | 28 | passed |
+| `salvage-old-disk` | 3b27bd7c | 22356839 | 28 | passed |
+| `salvage-old-disk` | 3b27bd7c | 609157635 | 28 | passed |
+| `salvage-old-disks` | 3b27bd7c | 408096194 | 28 | passed |
+| `salvage-reboot` | 3b27bd7c | 669216009 | 28 | passed |
+| `salvage-reboot` | 3b27bd7c | 979048005 | 28 | passed |
+| `salvage-three-of-five` | 3b27bd7c | 337094319 | 28 | passed |
+| `salvage-three-of-five` | 3b27bd7c | 362430185 | 28 | passed |
+| `salvage-twice` | 3b27bd7c | 220565376 | 28 | passed |
+| `salvage-two-of-five` | 3b27bd7c | 871532853 | 28 | passed |
+| `salvage-two-of-five-encrypted` | 3b27bd7c | 505619963 | 28 | passed |
+| `salvage-two-of-five-spread` | 828818e2 | 934452094 | 28 | passed |
+| `salvage-two-of-three` | 3b27bd7c | 308085315 | 28 | passed |
+| `salvage-two-of-three` | 3b27bd7c | 432849409 | 28 | passed |
+| `scattered-one-down` | 3b27bd7c | 84380349 | 483 | passed |
+| `second-failure` | 828818e2 | 617928267 | 25,075 | passed |
+| `slow-syncs` | 828818e2 | 785276868 | 10,445 + 10,461 | passed |
+| `space` | 828818e2 | 983228609 | 24,818 | passed |
+| `spilled-ids` | 3b27bd7c | 715247559 | 15,732 | passed |
+| `standby` | 3b27bd7c | 917334712 | 37 | passed |
+| `standby` | 828818e2 | 991985982 | 37 | passed |
+| `standby-encrypted` | 3b27bd7c | 991201579 | 37 | passed |
+| `standby-place-lost` | 3b27bd7c | 800489536 | 37 | passed |
+| `standby-place-lost` | 828818e2 | 15680191 | 37 | passed |
+| `stranded-1` | 3b27bd7c | 948318933 | 5,751 + 11,282 | passed |
+| `stranded-2` | 3b27bd7c | 224617181 | 5,067 + 19,570 | passed |
+| `stranded-spread` | 828818e2 | 226366243 | 5,236 + 11,818 | passed |
+| `swamped` | 828818e2 | 945494898 | 228 | passed |
+| `tangle` | 3b27bd7c | 547829075 | 35,600 | passed |
+| `undecided` | 3b27bd7c | 810229156 | 1,849 | passed |
+| `undecided` | 3b27bd7c | 942483799 | 2,005 | passed |
+| `unmended` | 828818e2 | 809345391 | 55,062 | passed |
+| `upgrade` | 3b27bd7c | 904921252 | 59,286 | passed |
+| `upgrade-calm` | 3b27bd7c | 529342405 | 37 | passed |
+| `wide` | 3b27bd7c | 442328034 | 198,579 | passed |
+| `zone` | 3b27bd7c | 593368232 | 109 | passed |
+
+**`bank-spread` failed `sufficient`, and no other check.** It had 775 transfers of the 1,000 that it demands, and 94 reading transactions of 100, on cores that were saturated.
+To tell crowding from a regression, its seed was played once more, by the nodes of ff8cb331 and of 828818e2 side by side on four idle cores, both built without a profile. They had 1,440 and 1,610 transfers, and both passed. So crowding is the likely cause.
+
+**`overload` failed, and the cause is not proved.** With 115,846 requests a second offered, the nodes served 71% of their peak, but only 61% of its writes, where it demands 70%. The driver kept up, with a lag of 26 ms at p99. No answer was wrong, no leader failed over, and a node took 410 MiB at most.
+A compiler and `go vet` were seen filling the nodes' one core and its neighbors as the flood began, which would lower what they served against a peak that had been measured earlier.
+To test that, its seed was played once more on 3b27bd7c, on eight cores that nothing else was given. With 156,163 offered, the nodes served 139% of their peak and 135% of its writes, and it passed.
+That run chose four busy loops, where the first chose none. Its three measurements beside them gave 63,645, 32,640 and 52,054 requests a second, so the peak is known only roughly, and neither share is precise.
+
+`dead-coordinators` passed, but one of its 300 held others up for 546 ms. The scenario reports a limit of 500 ms and does not enforce it. That was not traced. With spreading, the longest was 458 ms.
+
+`swamped`, which failed in the last check, had 52 probes refused as overload, and status said so after each. `wide` had 109 and 93 current counts, of the 50 that it demands through each API.
+
+Five scenarios had run earlier, on 551eddd0 and two crowded cores, and passed: `upgrade-calm` (seed 381022524), `salvage-clock` (26170954), `held-scan` (217649206), `spilled-ids` (430387731) and `policies` (320049296).
+
+### What it did not check
+
+The packages for TypeScript and Python were not driven, and no record of clients' requests was made apart from `seam-chaos`. The other scenarios that the script lacks, such as those of delayed threads, were not played.
+No run aims at a fork of backups (P488, P479), so **none reaches the fix by which 3b27bd7c differs**. Nor does one aim at an expiry that is shortened (P482), deleted keys beside a lost range (P489), two keepers (P290), two lost machines under spread transactions (P487), rested connections (P490), or P483 to P486.
+
+### The list and the rules
+
+The list gained P488 to P490, and P14, P150, P172, P290, P304 and P482 were brought up to date. Seven reworded rules of the architecture were read against the code. R30, R39, R61 and R63 agreed with the parts that were read, and three were corrected:
+
+| rule | what the guide had wrong |
+| --- | --- |
+| R42 | It did not say that a restore, too, judges an unreadable manifest by its name. |
+| R60 | It left out that a transaction with a span, or a very large one, takes no add lock. |
+| R62 | It said that the key with an overdue lock gets no further add lock. In fact no add lock joins another anywhere in that range. |
