@@ -175,7 +175,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P222 | Beside a range with no majority, a following backup saves the others, and lets their history go. Once the range is back, every time in between can be restored. | `backup-partial`; *`TestBackupGoesOnBesideALostRange`* |
 | P220 | An archival deletes only versions that it has read back from its place, whenever it is killed and whatever is written meanwhile. A feed marks just those deletions. | `archive`; *`TestLateWritesStayAndFeedsMarkTheRest`*, *`TestRunThatStopsAfterAnyFileLosesNothing`*, *`TestNothingIsDeletedUnlessItIsReadBack`* |
 | P301 | A following backup of an idle cluster writes almost nothing, and its place still has every write. A copy of the cluster that writes there is seen as a fork. | *`TestIdleClusterWritesAlmostNoBackups`*, *`TestBackupSkipsIdleRangesAndHasEveryWrite`*, *`TestCopyOfAnIdleOwnerIsSeen`*, *`TestArchivedManifestIsJudgedByItsName`* |
-| P488 | After two copies of a cluster have raced to back up, a restore of either one's times refuses until the operator chooses. That holds if one manifest is archived or damaged, unless it is a full backup of a later time than the other. | *`TestRestoreAsksAboutARivalThatCannotBeRead`*, *`TestNoArchivingHidesARivalThatANameShows`*; from outside: nothing yet |
+| P488 | After two copies of a cluster have raced to back up, a restore of either one's times refuses until the operator chooses. That holds if one manifest is archived or damaged, unless it is a full backup of a later time than the other. It does not hold if manifests of both are archived. | *`TestRestoreAsksAboutARivalThatCannotBeRead`*, *`TestNoArchivingHidesARivalThatANameShows`*; from outside: nothing yet |
 | P489 | `seam restore --deleted-from` brings back just the keys that were deleted in that period, each with the value that it lost, also beside a range with no majority. | *`TestDeletedKeysAreFoundBesideALostRange`*; from outside: nothing yet |
 | P302 | Seam asks no metadata service for credentials unless it is told to use a role. | *`TestRoleIsUsedOnlyWhenAskedAndKeptUntilItExpires`*, against a mock |
 

@@ -1937,7 +1937,7 @@ Five scenarios had run earlier, on 551eddd0 and two crowded cores, and passed: `
 ### What it did not check
 
 The packages for TypeScript and Python were not driven, and no record of clients' requests was made apart from `seam-chaos`. The other scenarios that the script lacks, such as those of delayed threads, were not played.
-No run aims at a fork of backups (P488, P479), so **none reaches the fix by which 3b27bd7c differs**. Nor does one aim at an expiry that is shortened (P482), deleted keys beside a lost range (P489), two keepers (P290), two lost machines under spread transactions (P487), rested connections (P490), or P483 to P486.
+No run aims at a fork of backups (P488, P479), so **none reaches the case that 3b27bd7c fixes**. Nor does one aim at an expiry that is shortened (P482), deleted keys beside a lost range (P489), two keepers (P290), two lost machines under spread transactions (P487), rested connections (P490), or P483 to P486.
 
 ### The list and the rules
 
