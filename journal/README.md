@@ -217,7 +217,6 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [beside-0.3](runs/beside-0.3.md) | How does this release compare with 0.3, and what does a lost or restarted node cost it? |
 | [transfer-stages](runs/transfer-stages.md) | Where does the time of a transfer go, and what shortened it? |
 | [transfers-on-many-machines](runs/transfers-on-many-machines.md) | Why did eighteen machines carry no more transfers than three, and what still limits them? |
-| [transfers-on-many-machines](runs/transfers-on-many-machines.md) | Why did eighteen machines carry no more transfers than three? |
 | [six-minutes-with-runs](runs/six-minutes-with-runs.md) | Where do the room and the engine's time go in six minutes at full size? |
 | [six-minutes-with-direct-sweeps](runs/six-minutes-with-direct-sweeps.md) | Is the stall gone at full size, does pacing help, and how much of the disk is garbage? |
 | [figures-of-0.4](runs/figures-of-0.4.md) | What did the main job at full size, and transfers, measure on the last builds of 0.4? |

@@ -68,3 +68,16 @@ The ratio of the peaks' medians is 1.7, and it was 1.6 in the figures below, whi
 | the same at 100,000 | 50 | **63 and 164** |
 | the longest transfer if the first coordinator is killed, at 60,000 and at 100,000 | 800 | 358 and 586 |
 | the peak with `--fee --statements`, on even and on Zipf accounts | | 64,700 and 35,500 |
+
+### Again, on a quiet host
+
+To settle that, ff8cb331 and 084b14e5 took four turns each, the older first. No turn waited over 2 s for the host, and no transfer failed.
+
+| | ff8cb331 | 084b14e5 |
+| --- | --- | --- |
+| the peak, in thousands a second | 80, 118, 127, 119 | 113, 123, 117, 112 |
+| the p99 there | 475, 277, 259, 305 | 356, 317, 363, 373 |
+| the p50 at 50,000 | 13.5, 16.3, 17.1, 16.5 | 19.0, 16.8, 18.4, 15.4 |
+| the p99 there | 33, 41, 48, 44 | 46, 58, 46, 36 |
+
+So the host was the cause. The last changes gained nothing on one machine. The median peak is 3% lower, which is within the runs' spread, and the p99 at the peak may be a fifth higher.
