@@ -49,3 +49,10 @@ The mutants are `race-vouches-for-an-archived-rival`, `new-job-forgets-a-race`, 
 
 **Under faults.** At 4571126a, on four shared cores, the scenarios `standby` (seed 573045407) and `backup-partial` (603845520) passed, and so did the small `backup` (224721557) and `backup-places` (875414197), and 40 of the simulator's seeds with backups.
 They show that no sound place was taken for a fork. None of them has two copies race, and no race was played against S3 on real nodes.
+
+## Left: a partial backup after the race
+
+A last reader found this by reading, too late for a fix. It needs a copy's backups to reach the real place, which the manual forbids. It has no test.
+
+Two copies share a full backup at 10. The copy writes the changes up to 17. The real cluster writes those up to 15, and dies before it looks again, so there is no `fork-` file. The copy then loses a range, and writes a partial manifest up to 20.
+A restore of a prefix at 17 refuses. At 20, or with no time, it gives the copy's data, since `forkAround` looks for rivals only at times that whole manifests cover. It should look at the latest of those when the time is later.
