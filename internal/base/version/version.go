@@ -6,7 +6,7 @@
 package version
 
 // Release is the number of the release that this source is, or will become.
-const Release = "0.4"
+const Release = "0.5"
 
 // A Version is a cluster's. Higher is newer.
 type Version = uint32
@@ -21,11 +21,13 @@ const (
 	Strict
 	// Four is that of release 0.4.
 	Four
+	// Five is that of release 0.5.
+	Five
 )
 
 const (
 	// Oldest is the first version that this build can run at. It raises an earlier folder to that as it opens it.
 	Oldest = Strict
 	// Newest is the last, and that of the clusters which it founds.
-	Newest = Four
+	Newest = Five
 )
