@@ -8,16 +8,6 @@ import "slices"
 // WhyNotUpgraded refuses a request that needs cluster version 4.
 const WhyNotUpgraded = "a condition on the commit time, a maximum, a computed key or a wide add needs release 0.4 on every node, and then \"seam upgrade\""
 
-// NeedsVersionFour reports whether some mutation of the write has a ceiling, or creates.
-func (w *Write) NeedsVersionFour() bool {
-	for m := w.GetMutation(); m != nil; m = m.Otherwise {
-		if m.Ceiling != nil || m.Creates {
-			return true
-		}
-	}
-	return false
-}
-
 // NeedsVersionFour reports whether the transaction has anything that release 0.3 does not know.
 func (t *Txn) NeedsVersionFour() bool {
 	needs := func(s *Step) bool {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/membership"
@@ -119,7 +118,7 @@ func (in *instance) leaveFarewell(ctx context.Context, fellows []uint64) {
 
 // prepareFarewell has the store leave one as it closes. A full disk would lose it the sync counter, and take no farewell.
 func (in *instance) prepareFarewell(ctx context.Context) {
-	if in.version() < version.Four || in.store.Ended() || in.members().Barred() || in.store.Space() >= storeenv.Exhausted {
+	if in.store.Ended() || in.members().Barred() || in.store.Space() >= storeenv.Exhausted {
 		return
 	}
 	var fellows []uint64

@@ -27,7 +27,7 @@ const (
 
 const (
 	// Oldest is the first version that this build can run at. It raises an earlier folder to that as it opens it.
-	Oldest = Strict
+	Oldest = Four
 	// Newest is the last, and that of the clusters which it founds.
 	Newest = Five
 )

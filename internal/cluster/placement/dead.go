@@ -35,7 +35,7 @@ func (m Member) changing() bool { return m.Joining || m.Leaving }
 func (p *plan) keeps(m Member) bool {
 	s := p.store(m.Store)
 	lost := s.Status == Gone || s.Leaving || m.Diverged || m.Exhausted
-	return p.r.MayReserve && len(p.voters) < Replication && !lost && !p.r.Disputed && !p.r.SplitWaits && !p.r.Splitting
+	return len(p.voters) < Replication && !lost && !p.r.Disputed && !p.r.SplitWaits && !p.r.Splitting
 }
 
 // resting reports whether a member is a reserve that is away, beside which the range is repaired as if it had no learner.

@@ -120,8 +120,7 @@ type Range struct {
 	// Disputed is set while its replicas differ. It then keeps its voters, since any may be the only right one (R22).
 	Disputed bool
 	// MayDropEarly is set if nothing but placement keeps a dead voter from being dropped before it has a successor.
-	// MayReserve is set if it can then be kept.
-	MayDropEarly, MayReserve bool
+	MayDropEarly bool
 	// Backlog is how many learners and snapshots the leader's store is busy with,
 	// and Held how many replicas it has. Both are first-hand.
 	Backlog, Held int

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -44,7 +43,7 @@ func (ctl *Controller) nextPlacement() placement.Step {
 		Held:       ctl.host.Held(),
 		SplitWaits: ctl.Splitter.keyByHand() != nil || ctl.Splitter.tooLarge() && !ctl.Splitter.search.indivisible,
 		Bytes:      ctl.data().DataBytes(), Dying: ctl.Splitter.dying(), Disputed: ctl.state().Disputed,
-		MayDropEarly: ctl.mayDropEarly(), MayReserve: ctl.env.Versions.MayWrite(version.Four),
+		MayDropEarly: ctl.mayDropEarly(),
 	}
 	facts.CallerWaits = facts.SplitWaits && now >= ctl.moves.movedAt+learnerGrace && len(ctl.replica.SplitsAsked()) > 0
 	if len(desc.End) > 0 {
@@ -97,7 +96,7 @@ func (ctl *Controller) mayDropEarly() bool {
 		store, _ := ctl.env.Cluster().Store(m.Store)
 		return !m.Learner && store.Status == placement.Dead
 	})
-	if i < 0 || len(s.Range.Voters()) != placement.Replication || s.UnderVerdict() || ctl.checker.sawDifference() || !ctl.env.Versions.MayWrite(version.Four) {
+	if i < 0 || len(s.Range.Voters()) != placement.Replication || s.UnderVerdict() || ctl.checker.sawDifference() {
 		ctl.moves.deadSince = 0
 		return false
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -31,10 +30,9 @@ func (ctl *Controller) takePolicy() bool {
 }
 
 // firstWantsFive reports whether the first range should outlast any two machines, since the system records are in it.
-// A leader of an earlier version would undo that.
 func (ctl *Controller) firstWantsFive() bool {
 	hasRecords := ctl.env.System.Copy.Load() != nil
-	return hasRecords && ctl.env.Settings().FirstReplicas == placement.MostReplicas && ctl.env.Cluster().SuitsFive() && ctl.env.Versions.MayWrite(version.Four)
+	return hasRecords && ctl.env.Settings().FirstReplicas == placement.MostReplicas && ctl.env.Cluster().SuitsFive()
 }
 
 // cuts returns the keys inside the range at which a policy or a cursor begins or ends.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -57,8 +56,6 @@ func (ctl *Controller) suitsStandby(step *seampb.RestoreStep) bool {
 	switch standby := step.Through != 0; {
 	case standby && step.Through < ctl.data().GCThreshold && step.Phase >= seampb.Restoration_LOADING:
 		return false
-	case step.Phase == seampb.Restoration_LOADING:
-		return !standby || ctl.env.Versions.MayWrite(version.Four)
 	default:
 		return step.Phase != seampb.Restoration_REVIEW || standby == ctl.state().Following()
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
@@ -52,9 +51,6 @@ func (k *floorKeeper) load(s *Store) {
 func (k *floorKeeper) take(c admission.Call) {
 	env, at := &k.store.env, c.Request.Read.Timestamp
 	switch {
-	case !env.Versions.MayWrite(version.Four): // an older store's vote carries no floor
-		c.Refuse(seampb.Error_REFUSED, nil, "the cluster's version has no floors")
-		return
 	case at > max(env.Peers.Limit(), env.Floor.Get()):
 		c.Refuse(seampb.Error_UNAVAILABLE, nil, "the timestamp is ahead of the clock")
 		return

@@ -13,7 +13,6 @@ import (
 
 	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/memory"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/readindex"
@@ -113,7 +112,7 @@ func (s *opening) openFiles(cfg Config, random *rand.Rand) (err error) {
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
 		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile), Parity: s.disks.logParity, Mended: s.logMended, Counted: cfg.Counted,
 		CopyRate: func() int64 { return s.env.Settings().LogCopyRate },
-		MayCopy:  func() bool { return s.env.Versions.MayWrite(version.Four) },
+		MayCopy:  func() bool { return true },
 		Expected: func() bool { names, _ := cfg.FS.List(cfg.FS.PathJoin(cfg.Dir, StateFolder)); return len(names) > 0 },
 	})
 	// Staged snapshots and unfinished copies have no owners now (R13), and may hold the room that opening needs.
@@ -133,7 +132,7 @@ func (s *opening) openFiles(cfg Config, random *rand.Rand) (err error) {
 		// A smaller store would free too little to matter, and may be one of many on its disk.
 		BallastFrom: min(cfg.DiskBytes/16, 4*reserve),
 		Vouched:     s.env.Log.RecoveredStamp().Step, Stamp: s.env.Log.Sequence, Seed: s.env.Boot, Uncached: cfg.Uncached,
-		ValuesInTables: func() bool { return !cfg.Versions.MayWrite(version.Four) }, ApartFrom: cfg.ApartFrom,
+		ApartFrom:    cfg.ApartFrom,
 		AfterEarlier: s.env.Log.Unmarked(),
 		CheckStamp:   func(synced uint64) error { return checkLogEnd(s.env.Log.Sequence(), synced) },
 	})

@@ -11,26 +11,17 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/version"
-)
-
-// These refuse an append-only put while a node might pass over its mark. Only the first may end by itself.
-var (
-	ErrVersionUnknown = errors.New("the node does not know its cluster's version yet")
-	ErrNotUpgraded    = errors.New(`an append-only certificate needs release 0.4 on every node, and then "seam upgrade"`)
 )
 
 // A Host is the node, as one connection's grant needs it.
 type Host interface {
-	// Version is the cluster's, or 0.
-	Version() version.Version
 	// NoteRefusal never waits.
 	NoteRefusal(what string, detail func() string)
 }
 
 // Refused has a refusal for lack of rights reach the audit trail. what is "read" or "write".
 func (g *Grant) Refused(what string, err error) {
-	if g.Host != nil && !errors.Is(err, ErrVersionUnknown) && !errors.Is(err, ErrNotUpgraded) {
+	if g.Host != nil {
 		g.Host.NoteRefusal(what, func() string {
 			if d, is := errors.AsType[*denial](err); is {
 				return d.brief()
@@ -58,12 +49,6 @@ func (g *Grant) Creates(key []byte) (bool, error) {
 		return false, g.Allows(keys.Only(key), true)
 	} else if err := g.MayLock(keys.Only(key)); err != nil {
 		return false, err
-	}
-	switch v := g.Host.Version(); {
-	case v == 0:
-		return false, ErrVersionUnknown
-	case v < version.Four:
-		return false, ErrNotUpgraded
 	}
 	return true, nil
 }

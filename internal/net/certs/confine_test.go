@@ -4,20 +4,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
-	"errors"
 	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/version"
 )
-
-type hostAt version.Version
-
-func (h hostAt) Version() version.Version        { return version.Version(h) }
-func (hostAt) NoteRefusal(string, func() string) {}
 
 func TestAppendOnlyIsNeverTakenForMore(t *testing.T) {
 	grantOf := func(role Role) (Grant, *url.URL) {
@@ -32,11 +25,8 @@ func TestAppendOnlyIsNeverTakenForMore(t *testing.T) {
 	} else if g.SeesAll() || g.Allows(keys.Only([]byte("k")), false) == nil || g.Allows(keys.Only([]byte("j/1")), false) != nil {
 		t.Errorf("the grant is %+v", g)
 	}
-	for v, want := range map[version.Version]error{0: ErrVersionUnknown, version.Four - 1: ErrNotUpgraded, version.Four: nil} {
-		g.Host = hostAt(v)
-		if creates, err := g.Creates([]byte("j/1")); !errors.Is(err, want) || creates != (want == nil) {
-			t.Errorf("at version %d: %v, %v", v, creates, err)
-		}
+	if creates, err := g.Creates([]byte("j/1")); err != nil || !creates {
+		t.Errorf("a put creates: %v, %v", creates, err)
 	}
 	for _, role := range []Role{Admin, Node} {
 		if g, _ := grantOf(role); g.Role != "" {

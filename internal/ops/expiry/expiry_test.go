@@ -12,8 +12,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/system"
@@ -204,9 +202,9 @@ func TestSpanIsMarkedOnlyOnceItHasBeenRead(t *testing.T) {
 	}
 }
 
-func TestExpiryIsRefusedIfItIsTooShortOrBeforeTheUpgrade(t *testing.T) {
-	cluster, _ := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMaxVersion = int64(version.Strict) }})
-	for after, want := range map[time.Duration]string{time.Hour: "seam upgrade", time.Millisecond: "a second", -time.Hour: "a second"} {
+func TestExpiryIsRefusedIfItIsTooShort(t *testing.T) {
+	cluster, _ := start(t, testcluster.Config{Nodes: 1})
+	for after, want := range map[time.Duration]string{time.Millisecond: "a second", -time.Hour: "a second"} {
 		if err := setExpiry(t.Context(), cluster, after); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v gave %v", after, err)
 		}

@@ -18,7 +18,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -29,9 +28,8 @@ const (
 	probesAtOnce             = 256
 )
 
-// mayLeaveHoles is false at an earlier version, whose leaders would collect the history of those.
 func (r *round) mayLeaveHoles() bool {
-	return r.following && !r.name.Full() && r.cfg.Version() >= version.Four
+	return r.following && !r.name.Full()
 }
 
 // awaitRanges returns once the ranges of some spans have closed the round's time, or else with the holes that it is to leave.

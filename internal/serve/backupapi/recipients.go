@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/place"
@@ -20,9 +19,8 @@ const maxRecipientBytes = 12 << 10
 func (s *Service) encryptionFor(req *seampb.StartBackupRequest, j *seampb.BackupJob) (*seampb.Encryption, error) {
 	recipients := j.GetEncryption().GetRecipients()
 	if req.Encryption != nil {
-		if recipients = req.Encryption.Recipients; s.cfg.Version() < version.Four {
-			return nil, status.Error(codes.FailedPrecondition, `an earlier release would write clear text, so finish the upgrade with "seam upgrade"`)
-		} else if size := req.Encryption.RecipientBytes(); size == 0 || size > place.MaxRecipientBytes {
+		recipients = req.Encryption.Recipients
+		if size := req.Encryption.RecipientBytes(); size == 0 || size > place.MaxRecipientBytes {
 			return nil, status.Errorf(codes.InvalidArgument, "the recipients must have 1 to %d bytes", place.MaxRecipientBytes)
 		}
 	}

@@ -175,8 +175,6 @@ func (c call) create(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor,
 		return nil, status.Errorf(codes.InvalidArgument, "its span must have keys, and bounds of at most %d bytes", maxBound)
 	case c.mayRead(asked) != nil:
 		return nil, c.mayRead(asked)
-	case c.cfg.Version() < version.Four:
-		return nil, status.Error(codes.FailedPrecondition, `an earlier release would not keep its history, so finish the upgrade with "seam upgrade"`)
 	}
 	begins, err := c.begin(ctx, asked)
 	if err != nil {

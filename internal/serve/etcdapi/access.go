@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -50,13 +49,8 @@ func permit(ctx context.Context, req any) error {
 }
 
 func refusal(g *certs.Grant, what string, err error) error {
-	switch {
-	case err == nil:
+	if err == nil {
 		return nil
-	case errors.Is(err, certs.ErrVersionUnknown):
-		return status.Errorf(codes.Unavailable, "seam: %v", err)
-	case errors.Is(err, certs.ErrNotUpgraded):
-		return status.Errorf(codes.FailedPrecondition, "seam: %v", err)
 	}
 	g.Refused(what, err)
 	return rpctypes.ErrGRPCPermissionDenied

@@ -5,9 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/settings"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/testing/testcluster"
@@ -69,30 +66,6 @@ func TestMaxAndBalanceKeepTheBooks(t *testing.T) {
 		`batch-get {"keys":["a"]}`, `200 "value":"0"`,
 		`get?key=b`, `200 "value":"5"`,
 	)
-}
-
-// A node of release 0.3 would ignore a transaction's ceiling, and could not apply a write's.
-func TestNewGuardsAwaitTheUpgrade(t *testing.T) {
-	most := version.Strict
-	c := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMaxVersion = int64(most) }})
-	requests := []string{
-		payWhen(`"before":` + future), `add {"key":"b","amount":1,"max":10}`, `transfer {"from":"a","to":"b","amount":1,"max":10}`,
-		`commit {"operations":[{"put":{"key_fields":[{"text":"t/"},{"commit_time":true}],"value":""}}]}`, `commit {"operations":[{"add":{"key":"b","wide":{"amount":"1"}}}]}`,
-	}
-	for _, r := range requests {
-		c.play(r, `503 "reason":"REFUSED"`, r, `503 and then \"seam upgrade\"`)
-	}
-	c.play(`get?key=b`, `404 NOT_FOUND`, `commit {"balanced":true,`+payOne+`}`, `200 "succeeded":true`)
-	most = version.Newest
-	c.Stop(0)
-	c.Restart(0)
-	c.WaitHealthy()
-	_, err := c.Admin(0).Upgrade(t.Context(), new(seampb.UpgradeRequest))
-	must(t, err)
-	c.base = "http://" + c.Node(0).HTTPAddr()
-	for _, r := range requests {
-		c.play(r, `200 timestamp`)
-	}
 }
 
 func TestComputedKeysSortAndNeverOverwrite(t *testing.T) {

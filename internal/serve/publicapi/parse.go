@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/big"
 
@@ -57,13 +56,7 @@ func (p *parser) permit(what string, span keys.Span) {
 
 // deny takes any error of the grant's.
 func (p *parser) deny(about string, err error) {
-	switch {
-	case err == nil || p.err != nil:
-	case errors.Is(err, certs.ErrVersionUnknown):
-		p.err = fail(apipb.Error_UNAVAILABLE, "%v", err)
-	case errors.Is(err, certs.ErrNotUpgraded):
-		p.err = fail(apipb.Error_REFUSED, "%v", err)
-	default:
+	if err != nil && p.err == nil {
 		p.grant.Refused(cmp.Or(onlyIf(p.writes, "write"), "read"), err)
 		p.err = fail(apipb.Error_PERMISSION_DENIED, "%s%v", about, err)
 	}

@@ -138,7 +138,7 @@ func (in *intake) sort() {
 		}
 		switch {
 		case err != nil:
-			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, refusalCode(err), err.Error())
+			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_REFUSED, err.Error())
 		case len(req.Write.GetRequestId()) > 0 && req.Write.Born == 0 && req.Write.Kind() == seampb.MutationWrite:
 			// Nothing would show that it was on its way while its ID's record expired.
 			st.s.refuse(in.requests[i:i+1], &outlet{st: st}, seampb.Error_INVALID_ARGUMENT, "a write with a request ID needs the time of its birth")

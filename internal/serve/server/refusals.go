@@ -1,11 +1,7 @@
 package server
 
 import (
-	"errors"
-
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
-	"github.com/seamkv/seam/internal/net/certs"
 )
 
 // A host is the certs.Host of one connection.
@@ -14,20 +10,10 @@ type host struct {
 	by *seampb.Actor
 }
 
-func (h host) Version() version.Version { return h.s.cfg.Version() }
-
 func (h host) NoteRefusal(what string, detail func() string) {
 	if h.s.cfg.Audit != nil {
 		h.s.cfg.Audit().AuditRefusal(h.by, what, detail)
 	}
-}
-
-// refusalCode is that of a request which a grant does not allow.
-func refusalCode(err error) seampb.Error_Code {
-	if errors.Is(err, certs.ErrVersionUnknown) {
-		return seampb.Error_UNAVAILABLE
-	}
-	return seampb.Error_REFUSED
 }
 
 // noteRefusal leaves out an admin's action, which logAction has, and a question, whose subject may yet allow it.

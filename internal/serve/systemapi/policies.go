@@ -12,7 +12,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/system"
 )
@@ -25,8 +24,6 @@ func (s *Service) SetPolicy(ctx context.Context, req *seampb.SetPolicyRequest) (
 		return nil, status.Error(codes.InvalidArgument, "a policy needs a number of replicas, a zone for its leaders, or an expiry")
 	} else if after := time.Duration(req.GetExpireAfter()); after != 0 && after < time.Second {
 		return nil, status.Errorf(codes.InvalidArgument, "keys can expire after a second at the soonest, not after %v", after)
-	} else if after != 0 && s.cfg.Version() < version.Four {
-		return nil, status.Error(codes.FailedPrecondition, `keys can expire only once every node runs release 0.4, and "seam upgrade" has made that final`)
 	}
 	var detail string
 	if req.Replicas != nil {

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 )
 
 // On each node, one certificate's refusals of one kind make refusalsAtOnce entries, and then one in refusalEvery. That one counts those between.
@@ -52,8 +51,7 @@ func (s *Service) AuditRefusal(by *seampb.Actor, what string, detail func() stri
 			r.mu.Unlock()
 		}
 		e := s.entry(by, "refused "+what, text)
-		if s.log("refused a request", e); s.cfg.Version() >= version.Four { // an earlier release would neither show nor trim them
-			s.unwritten.add(Refusals, actionRecord(Refusals, e, rand.Uint64()))
-		}
+		s.log("refused a request", e)
+		s.unwritten.add(Refusals, actionRecord(Refusals, e, rand.Uint64()))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 )
 
 // All who share a round wait for the largest of them. So a transaction of very many keys runs apart, in a second coordinator
@@ -18,7 +17,7 @@ const (
 
 // coordinatorFor returns the service that is to run a call, which has been planned.
 func (s *Service) coordinatorFor(k *call) *Service {
-	if k.Legs() < apartFrom || int64(k.Arrived) < s.together.Load() || s.cfg.Version() < version.Four {
+	if k.Legs() < apartFrom || int64(k.Arrived) < s.together.Load() {
 		return s
 	}
 	k.RunApart()

@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/seamkv/seam/internal/base/version"
 )
 
 func TestSpreadingBeginsUnderALastingLoadAndEndsWithIt(t *testing.T) {
@@ -44,19 +42,6 @@ func TestSpreadingBeginsUnderALastingLoadAndEndsWithIt(t *testing.T) {
 		}
 		if shares, asks := s.at(now); asks != c.asks || !shares && c.spread {
 			t.Errorf("after %s it shares: %t, and asks: %t", c.what, shares, asks)
-		}
-	}
-}
-
-// A node of 0.3 would halt at an add lock.
-func TestNothingIsSharedBeforeTheUpgrade(t *testing.T) {
-	for v, want := range map[version.Version]bool{0: false, version.Strict: false, version.Four: true} {
-		for _, from := range []int64{1, 400} {
-			s := &Service{cfg: Config{Version: func() version.Version { return v }, SpreadFrom: func() int64 { return from }}}
-			s.spreader.see(0)
-			if shares, asks := s.spreading(0); shares != want || asks && !want {
-				t.Errorf("at version %d it shares: %t, and asks: %t", v, shares, asks)
-			}
 		}
 	}
 }

@@ -141,12 +141,6 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 	} else if s.cfg.NoteKeys != nil {
 		s.cfg.NoteKeys(req.Txn.Txn)
 	}
-	if req.Txn.Txn.NeedsVersionFour() {
-		if e := s.awaitsUpgrade(); e != nil {
-			respond(&seampb.Response{Error: e})
-			return
-		}
-	}
 	k.Caller, k.Share, k.Admin, k.Arrived = k, share, req.Admin, time.Since(s.epoch)
 	k.Deadline = k.Arrived + min(time.Duration(req.Txn.Timeout), longestTurn)
 	k.SurveyDeadline = k.Arrived + min(time.Duration(req.Txn.SurveyTimeout), longestTurn)
@@ -177,23 +171,10 @@ func (s *Service) share(k *call, spread bool) {
 
 // spreading reports whether other nodes are likely to be coordinating, and whether they should be.
 func (s *Service) spreading(now time.Duration) (shares, asks bool) {
-	if shares, asks = s.spreader.at(now); s.cfg.SpreadFrom() == 1 {
-		shares, asks = true, true
+	if s.cfg.SpreadFrom() == 1 {
+		return true, true
 	}
-	if (shares || asks) && s.cfg.Version() < version.Four {
-		return false, false
-	}
-	return shares, asks
-}
-
-func (s *Service) awaitsUpgrade() *seampb.Error {
-	switch v := s.cfg.Version(); {
-	case v == 0:
-		return &seampb.Error{Message: "the node does not know its cluster's version yet", Unfit: true}
-	case v < version.Four:
-		return &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.WhyNotUpgraded}
-	}
-	return nil
+	return s.spreader.at(now)
 }
 
 // Prove is that of the coordinator. It keeps the status, and does not block.

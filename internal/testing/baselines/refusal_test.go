@@ -52,24 +52,24 @@ func TestFirstReleaseIsRefusedAndToldWhy(t *testing.T) {
 	want.verify(t, c.Endpoints())
 }
 
-// atVersion2 is a cluster of real processes that release 0.2 founded, and a counter in it.
-type atVersion2 struct {
+// oldCluster is one of real processes that an earlier release founded, and a counter in it.
+type oldCluster struct {
 	*local.Cluster
 	t     *testing.T
 	ctx   context.Context
 	total int
 }
 
-func foundAtVersion2(t *testing.T, program string) *atVersion2 {
+func foundWith(t *testing.T, program string) *oldCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	cluster := localtest.Start(t, local.Config{Binary: program, Nodes: 3, Settings: []string{"node.memory=256MiB"}})
-	c := &atVersion2{Cluster: cluster, t: t, ctx: ctx}
+	c := &oldCluster{Cluster: cluster, t: t, ctx: ctx}
 	c.add()
 	return c
 }
 
-func (c *atVersion2) add() {
+func (c *oldCluster) add() {
 	c.t.Helper()
 	c.total++
 	if out, err := c.Run(c.ctx, "add", "counter", "1", "--timeout", "1m"); err != nil || strings.TrimSpace(string(out)) != fmt.Sprint(c.total) {
@@ -78,7 +78,7 @@ func (c *atVersion2) add() {
 }
 
 // replace stops all of some nodes, and then starts them with another program.
-func (c *atVersion2) replace(program string, nodes ...*local.Node) {
+func (c *oldCluster) replace(program string, nodes ...*local.Node) {
 	for _, n := range nodes {
 		must(c.t, n.Stop(c.ctx))
 	}
@@ -88,7 +88,7 @@ func (c *atVersion2) replace(program string, nodes ...*local.Node) {
 	}
 }
 
-func (c *atVersion2) roll(program string) {
+func (c *oldCluster) roll(program string) {
 	for _, n := range c.Nodes() {
 		c.replace(program, n)
 		must(c.t, n.WaitReady(c.ctx))
@@ -96,7 +96,7 @@ func (c *atVersion2) roll(program string) {
 	}
 }
 
-func (c *atVersion2) finish() {
+func (c *oldCluster) finish() {
 	for _, n := range c.Nodes() {
 		must(c.t, n.WaitReady(c.ctx))
 	}
@@ -106,33 +106,35 @@ func (c *atVersion2) finish() {
 	c.add()
 }
 
-func TestClusterOfTheSecondRelease(t *testing.T) {
-	second := program(t, "0.2")
+func TestClusterOfAnOlderRelease(t *testing.T) {
 	this := localtest.Binary(t)
+	second, third, fourth := program(t, "0.2"), program(t, "0.3"), program(t, "0.4")
 
-	t.Run("refuses one new node, and goes on", func(t *testing.T) {
-		c := foundAtVersion2(t, second)
-		c.replace(this, c.Node(2))
-		for log := ""; !strings.Contains(log, "cannot run beside the earlier release at"); c.add() {
-			text, err := os.ReadFile(c.Node(2).Log)
-			must(t, err)
-			log = string(text)
-		}
-		c.replace(this, c.Node(0), c.Node(1))
-		c.finish()
-	})
-	t.Run("serves while a node is left down", func(t *testing.T) {
-		c := foundAtVersion2(t, second)
-		must(t, c.Node(2).Stop(c.ctx))
-		c.replace(this, c.Node(0), c.Node(1))
-		c.add()
-		c.replace(this, c.Node(2))
-		c.finish()
-	})
-	t.Run("rolls on from an upgrade that was never finished", func(t *testing.T) {
-		third := program(t, "0.3")
-		c := foundAtVersion2(t, second)
+	for release, old := range map[string]string{"0.2": second, "0.3": third} {
+		t.Run(release+" refuses one new node, and goes on", func(t *testing.T) {
+			c := foundWith(t, old)
+			c.replace(this, c.Node(2))
+			for log := ""; !strings.Contains(log, "cannot run beside the earlier release at"); c.add() {
+				text, err := os.ReadFile(c.Node(2).Log)
+				must(t, err)
+				log = string(text)
+			}
+			c.replace(this, c.Node(0), c.Node(1))
+			c.finish()
+		})
+		t.Run(release+" serves while a node is left down", func(t *testing.T) {
+			c := foundWith(t, old)
+			must(t, c.Node(2).Stop(c.ctx))
+			c.replace(this, c.Node(0), c.Node(1))
+			c.add()
+			c.replace(this, c.Node(2))
+			c.finish()
+		})
+	}
+	t.Run("0.2 rolls on through upgrades that were never finished", func(t *testing.T) {
+		c := foundWith(t, second)
 		c.roll(third)
+		c.roll(fourth)
 		c.roll(this)
 		c.finish()
 	})

@@ -86,9 +86,9 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 	for _, l := range slices.Concat(op.If, op.Then) { // so that it is connected, and knows the leaders
 		c.Describe(life, []byte(l.Key))
 	}
-	spreadFrom, clusterVersion := int64(0), version.Oldest
-	if r.spreads { // add locks need both
-		spreadFrom, clusterVersion = 1, version.Newest
+	spreadFrom := int64(0)
+	if r.spreads {
+		spreadFrom = 1
 		for inner := (*impl.Client)(c); !inner.Outranked() && life.Err() == nil; { // and a list of nodes, to find a sequencer
 			sleep(life, time.Millisecond)
 		}
@@ -102,7 +102,7 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 		SpreadFrom: func() int64 { return spreadFrom },
 		Outranked:  func() bool { return false },
 		Addresses:  func() []*seampb.Address { return nil },
-		Version:    func() version.Version { return clusterVersion },
+		Version:    func() version.Version { return version.Newest },
 	})
 	go service.Run(life)
 	caller, err := impl.NewInside(impl.Host{Local: alone{service: service, now: c.Now}}, client.Config{})

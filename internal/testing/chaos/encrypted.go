@@ -1,11 +1,9 @@
 package chaos
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"filippo.io/age"
 )
@@ -20,20 +18,6 @@ func newSealing(dir string) (*sealing, error) {
 	}
 	s := &sealing{identity.Recipient().String(), filepath.Join(dir, "identity.txt")}
 	return s, os.WriteFile(s.identityFile, []byte(identity.String()), 0o600)
-}
-
-// refusesToEncrypt requires that a cluster which may have nodes of the previous release writes nothing for an encrypted backup.
-func (r *run) refusesToEncrypt() error {
-	s, err := newSealing(r.cfg.Dir)
-	if err != nil {
-		return err
-	}
-	dir := filepath.Join(r.cfg.Dir, "encrypted")
-	return await(r.ctx, settleLimit, func(ctx context.Context) error {
-		err := r.seam(ctx, nil, "backup", "--to", dir, "--encrypt-to", s.recipient)
-		files, _ := os.ReadDir(dir)
-		return expect(err != nil && strings.Contains(err.Error(), "seam upgrade") && len(files) == 0, "an encrypted backup wrote %d files, and got %v", len(files), err)
-	})
 }
 
 // flagsFor returns what a command needs besides its arguments. A prune and a list get no key.

@@ -268,7 +268,7 @@ func (r *run) scheme() string {
 func (r *run) launch(script Script) (err error) {
 	r.network = newNetwork()
 	settings := override(script.settings, r.cfg.Settings)
-	r.spreads = script.build == nil && slices.Contains(settings, alwaysSpread) // another build may be an earlier release
+	r.spreads = slices.Contains(settings, alwaysSpread)
 	cfg := local.Config{
 		Binary:   r.cfg.Binary,
 		Dir:      filepath.Join(r.cfg.Dir, "cluster"),

@@ -49,14 +49,13 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.awaitWhole(), sleep(r.ctx, 2*time.Second))
 		}
 	}
-	refused := func() error { return errors.Join(r.tryNewGuards(client.ErrRefused), r.refusesToEncrypt()) }
 	return inOrder(
 		func() error { return sleep(r.ctx, 3*time.Second) },
-		refused, replace(nodes[0], later), refused, replace(nodes[0], earlier),
-		replace(nodes[0], later), replace(nodes[1], later), refused,
+		r.tryGuards, replace(nodes[0], later), r.tryGuards, replace(nodes[0], earlier),
+		replace(nodes[0], later), replace(nodes[1], later), r.tryGuards,
 		func() error { harm(nodes[2]); return nil },
 		replace(nodes[2], later), replace(nodes[3], later),
-		func() error { return r.expectVersion(version.Newest - 1) }, refused,
+		func() error { return r.expectVersion(version.Newest - 1) }, r.tryGuards,
 		replace(nodes[0], earlier),
 		func() error {
 			err := r.seam(r.ctx, nil, "upgrade")
@@ -69,14 +68,15 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return r.seam(r.ctx, nil, "upgrade")
 		},
 		func() error { return r.expectVersion(version.Newest) },
-		func() error { return r.tryNewGuards(client.ErrConditionFailed) },
+		r.tryGuards,
 		func() error { return errors.Join(nodes[1].Stop(r.ctx), r.expectTooOld(nodes[1], earlier)) },
 		replace(nodes[1], later),
 	)
 }
 
-// tryNewGuards sends what only the new guards forbid. The previous release must not take it for a request that has none.
-func (r *run) tryNewGuards(want error) error {
+// tryGuards sends what only a guard forbids. Neither release may take it for a request that has none.
+func (r *run) tryGuards() error {
+	want := client.ErrConditionFailed
 	c, key := r.goClients[0], []byte("~guarded")
 	for name, txn := range map[string]*client.Txn{
 		"a ceiling":      client.NewTxn().Add(key, 1, client.Ceiling(0)),

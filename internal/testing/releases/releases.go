@@ -10,10 +10,10 @@ import (
 )
 
 // Previous is the release whose nodes can run beside this one's.
-const Previous = "0.3"
+const Previous = "0.4"
 
 // Commits has each release's commit.
-var Commits = map[string]string{"0.1": "9dd52c34", "0.2": "ef3e152a", "0.3": "0ef29376"}
+var Commits = map[string]string{"0.1": "9dd52c34", "0.2": "ef3e152a", "0.3": "0ef29376", "0.4": "a7c05e38"}
 
 // With -trimpath, Go's cache has a release's packages whichever folder they were unpacked in.
 const script = `mkdir "$2.source" && git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2.source" &&

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/membership/farewell"
 	"github.com/seamkv/seam/internal/testing/sim/disk"
@@ -46,7 +45,7 @@ func (n *Node) Stop() {
 	c, p, st := n.c, n.process, n.Store()
 	c.Logf("%s: stopping", n.Name)
 	p.keeper.Stopping()
-	mayLeave := p.versions.MayWrite(version.Four) && p.failure.Load() == nil && !p.dying && !st.Ended()
+	mayLeave := p.failure.Load() == nil && !p.dying && !st.Ended()
 	if mayLeave && st.Syncs() == st.SyncsAtOpen() {
 		mayLeave = false
 		if n.responsive() {

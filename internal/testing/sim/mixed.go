@@ -77,9 +77,8 @@ func (m mix) configure(config Config) Config {
 	}
 	if config.Seed >= FirstOldestSeed {
 		config.Build = version.Oldest
-	} else {
-		config.Spread = m.spread
 	}
+	config.Spread = m.spread
 	if config.Seed%FirstOldestSeed/1e9 == FirstMixedSeed/1e9 { // whose remainder has picked the mix
 		config.ReconcileShare = time.Duration(config.Seed/uint64(len(mixes))%2) * time.Second
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -145,7 +144,7 @@ func (c *Cluster) checkPolicy(d *seampb.Descriptor) error {
 			}
 		}
 		if len(d.Start) == 0 {
-			if replicas = max(usual, most); n.Store().Cluster().SuitsFive() && n.process.versions.MayWrite(version.Four) {
+			if replicas = max(usual, most); n.Store().Cluster().SuitsFive() {
 				replicas = max(replicas, uint32(n.Store().Settings().FirstReplicas))
 			}
 		}

@@ -57,7 +57,7 @@ type addLock struct {
 	net, delta int64
 }
 
-// ShareKeys follows Plan while other nodes coordinate too, and needs version.Four. If the transaction yields, it is sent back for a contended key.
+// ShareKeys follows Plan while other nodes coordinate too. If the transaction yields, it is sent back for a contended key.
 func (t *Transaction) ShareKeys(yields bool) {
 	t.sharing, t.yields = steps.Queues, yields
 	if yields {

@@ -3,7 +3,6 @@ package steps
 import "encoding/binary"
 
 // An add lock lets its holder add to a counter of which it learns nothing, so many sessions may have one at once (R60).
-// All that is here needs version.Four.
 
 const (
 	// Roomy bounds the counters that get add locks, and their floors. NoFloor is beneath all that adds can make of those.

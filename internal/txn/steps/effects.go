@@ -20,7 +20,7 @@ const (
 	Wrote
 	// Deleted means that it left the keys with no value.
 	Deleted
-	// Added means that it added to the key under an add lock. It needs version.Four.
+	// Added means that it added to the key under an add lock.
 	Added
 )
 

@@ -29,7 +29,7 @@ const (
 	Clears
 	// Insists passes fences. It is for a transaction that they have kept out for long.
 	Insists
-	// Adds asks for an add lock on a key. It may get an exclusive one. This flag and those after it need version.Four.
+	// Adds asks for an add lock on a key. It may get an exclusive one.
 	Adds
 	// Joined is set by the range, on an add lock that it grants beside another. A fence that has it keeps out only those.
 	Joined
