@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -56,7 +58,7 @@ func ReadRecipients(typed []string) (*seampb.Encryption, error) {
 			all = append(all, trimmed)
 			continue
 		}
-		lines, err := readKeyFile(arg, checkRecipient)
+		lines, err := recipientsIn(arg)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%q is no file, and no age recipient, which begins with %s", arg, recipientPrefix)
 		} else if err != nil {
@@ -74,10 +76,10 @@ func ReadRecipients(typed []string) (*seampb.Encryption, error) {
 // ReadIdentities returns the private keys in some files.
 func ReadIdentities(files []string) (all []string, _ error) {
 	for _, file := range files {
-		if isIdentity(file) {
+		if _, missing := os.Stat(file); missing != nil && isIdentity(file) {
 			return nil, errors.New("give the name of a file that has the private key, and not the key, which others could see among the processes")
 		}
-		lines, err := readKeyFile(file, checkIdentity)
+		lines, err := identitiesIn(file)
 		if err != nil {
 			return nil, err
 		}
@@ -86,7 +88,14 @@ func ReadIdentities(files []string) (all []string, _ error) {
 	return all, nil
 }
 
-func isIdentity(text string) bool { return strings.Contains(strings.ToUpper(text), identityPrefix) }
+var (
+	// isIdentity is true of a text with even a part of a private key, and not of a name such as age-secret-key-prod.txt.
+	isIdentity = regexp.MustCompile(`(?i)` + identityPrefix + `(PQ-)?1[a-z0-9]{8}`).MatchString
+	// announcement is what age-keygen puts before a recipient: bare on the terminal, and as a remark in the identity's file.
+	announcement = regexp.MustCompile(`^(?i)public key\s*:\s*`)
+)
+
+const announcingRemark = "public key: "
 
 var errSSH = errors.New(`an SSH key will not do: make one with "age-keygen"`)
 
@@ -97,7 +106,7 @@ func checkRecipient(text string) error {
 	case strings.HasPrefix(text, "ssh-"):
 		return errSSH
 	case !strings.HasPrefix(text, recipientPrefix) || strings.ContainsAny(text, " \t\n,"):
-		return fmt.Errorf("an age recipient is one word that begins with %s", recipientPrefix)
+		return fmt.Errorf("an age recipient is one word that begins with %s, and a remark begins with #", recipientPrefix)
 	}
 	if _, err := backup.NewEncryption([]string{text}); err != nil {
 		return fmt.Errorf("the recipient that begins with %.16q is mistyped, cut short, or of a plugin", text)
@@ -122,33 +131,71 @@ func checkIdentity(text string) error {
 	return nil
 }
 
-// readKeyFile returns the lines that are neither blank nor remarks. It reads the file once, since that may be a pipe.
-func readKeyFile(path string, check func(string) error) (keys []string, _ error) {
+// recipientsIn passes over no line that may be meant as a recipient, whose holder could then read nothing.
+func recipientsIn(path string) (recipients []string, _ error) {
+	lines, err := readKeyFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for i, line := range lines {
+		if line.text == "" {
+			continue
+		}
+		recipient := announcement.ReplaceAllString(line.text, "")
+		if err := checkRecipient(recipient); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
+		}
+		recipients = append(recipients, recipient)
+	}
+	for i, line := range lines {
+		if named, is := strings.CutPrefix(line.remark, announcingRemark); is && !slices.Contains(recipients, named) && checkRecipient(named) == nil {
+			return nil, fmt.Errorf("%s, line %d: this recipient is in a remark, and would not be used: take away the #, or the whole remark", path, i+1)
+		}
+	}
+	if len(recipients) == 0 {
+		return nil, fmt.Errorf("%s has no key", path)
+	}
+	return recipients, nil
+}
+
+func identitiesIn(path string) (identities []string, _ error) {
+	lines, err := readKeyFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for i, line := range lines {
+		if line.text == "" || announcement.MatchString(line.text) && !isIdentity(line.text) {
+			continue
+		} else if err := checkIdentity(line.text); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
+		}
+		identities = append(identities, line.text)
+	}
+	if len(identities) == 0 {
+		return nil, fmt.Errorf("%s has no key", path)
+	}
+	return identities, nil
+}
+
+// A keyLine is what comes before and after a line's first #, without the blanks around each.
+type keyLine struct{ text, remark string }
+
+// readKeyFile reads the file once, since that may be a pipe.
+func readKeyFile(path string) (lines []keyLine, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxKeyFileBytes+1))
+	all, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxKeyFileBytes+1))
 	if err != nil {
 		return nil, err
-	} else if len(text) > maxKeyFileBytes {
+	} else if len(all) > maxKeyFileBytes {
 		return nil, fmt.Errorf("%s is too large for a file of keys", path)
 	}
-	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(string(text)), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		// age-keygen prints this to the terminal, and so it may be saved with the key or in place of a recipient.
-		line, announced := strings.CutPrefix(strings.TrimSpace(line), "Public key: ")
-		if line == "" {
-			continue
-		} else if err := check(line); err == nil {
-			keys = append(keys, line)
-		} else if !announced {
-			return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
-		}
+	for line := range strings.SplitSeq(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(string(all)), "\n") {
+		text, remark, _ := strings.Cut(line, "#")
+		lines = append(lines, keyLine{strings.TrimSpace(text), strings.TrimSpace(remark)})
 	}
-	if len(keys) == 0 {
-		return nil, fmt.Errorf("%s has no key", path)
-	}
-	return keys, nil
+	return lines, nil
 }

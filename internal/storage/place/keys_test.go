@@ -1,6 +1,8 @@
 package place
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,5 +57,46 @@ func TestKeyFilesWorkAsPeopleSaveThem(t *testing.T) {
 	} {
 		_, err := ReadIdentities(typed)
 		refused(err, why)
+	}
+}
+
+func TestNoRecipientIsPassedOver(t *testing.T) {
+	//lint:ignore SA1019 most people's keys are X25519
+	first, _ := age.GenerateX25519Identity()
+	daily := first.Recipient().String()
+	//lint:ignore SA1019 most people's keys are X25519
+	identity, _ := age.GenerateX25519Identity()
+	escrow, path := identity.Recipient().String(), filepath.Join(t.TempDir(), "recipients")
+	for line, works := range map[string]bool{
+		"Public key:  " + escrow: true, "public key:\t" + escrow + " # escrow": true, "# public key: " + escrow + "\n" + escrow: true,
+		"Public key: " + escrow + " (escrow)": false, "Public key: " + escrow[:len(escrow)-1]: false, "Public key:": false,
+		"Public key: " + identity.String(): false, "# public key: " + escrow: false,
+	} {
+		if err := os.WriteFile(path, []byte("Public key: "+daily+"\n"+line), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		switch e, err := ReadRecipients([]string{path}); {
+		case works && (err != nil || len(e.Recipients) != 2 || !slices.Contains(e.Recipients, escrow)):
+			t.Errorf("%q gave %v, %v", line, e, err)
+		case !works && (err == nil || !strings.Contains(err.Error(), "line 2")):
+			t.Errorf("%q gave %v, and must be refused by its line", line, err)
+		}
+	}
+}
+
+func TestKeyFileMayBeNamedLikeAKey(t *testing.T) {
+	//lint:ignore SA1019 most people's keys are X25519
+	identity, _ := age.GenerateX25519Identity()
+	for _, name := range []string{"age-secret-key-prod.txt", "AGE-SECRET-KEY-1production"} {
+		path := filepath.Join(t.TempDir(), name)
+		if err := os.WriteFile(path, []byte(identity.String()), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := ReadIdentities([]string{path}); len(got) != 1 {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if _, err := ReadIdentities([]string{"age-secret-key-gone.txt"}); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a missing file: %v", err)
 	}
 }
