@@ -44,3 +44,19 @@ func (t *Txn) HasUnknownFields() bool {
 	}
 	return unknown > 0
 }
+
+// MaxLeastVersion leaves a key's versions room to count on.
+const MaxLeastVersion = 1 << 62
+
+// WhyNoRevival refuses a write that revives, before cluster version 5.
+const WhyNoRevival = "a write that sets a key's version needs release 0.5 on every node, and then \"seam upgrade\""
+
+// Revives reports whether some mutation of the write sets a version or a time of creation.
+func (w *Write) Revives() bool {
+	for m := w.GetMutation(); m != nil; m = m.Otherwise {
+		if m.LeastVersion != 0 || m.Created != 0 {
+			return true
+		}
+	}
+	return false
+}

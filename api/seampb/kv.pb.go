@@ -1318,7 +1318,11 @@ type Mutation struct {
 	// An ADD whose total would be higher changes nothing, and sets above_ceiling. It needs cluster version 4.
 	Ceiling *int64 `protobuf:"zigzag64,8,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	// A PUT that finds a value is declined as APPEND_ONLY. A node sets it for a certificate, so it is no part of what a request ID names. It needs cluster version 4.
-	Creates       bool `protobuf:"varint,9,opt,name=creates,proto3" json:"creates,omitempty"`
+	Creates bool `protobuf:"varint,9,opt,name=creates,proto3" json:"creates,omitempty"`
+	// These let a PUT or a TOUCH bring back a deleted key. The new version's number is at least least_version, and a key that was
+	// absent gets created as its time of creation. Neither is part of what a request ID names. They need cluster version 5.
+	LeastVersion  int64 `protobuf:"varint,10,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
+	Created       int64 `protobuf:"varint,11,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1418,20 @@ func (x *Mutation) GetCreates() bool {
 		return x.Creates
 	}
 	return false
+}
+
+func (x *Mutation) GetLeastVersion() int64 {
+	if x != nil {
+		return x.LeastVersion
+	}
+	return 0
+}
+
+func (x *Mutation) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
 }
 
 type Read struct {
@@ -3617,7 +3635,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aSubject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
-	"\aeffects\x18\x03 \x01(\fR\aeffects\"\x8f\x03\n" +
+	"\aeffects\x18\x03 \x01(\fR\aeffects\"\xce\x03\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3629,7 +3647,10 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"conditions\x12/\n" +
 	"\totherwise\x18\a \x01(\v2\x11.seam.v1.MutationR\totherwise\x12\x1d\n" +
 	"\aceiling\x18\b \x01(\x12H\x01R\aceiling\x88\x01\x01\x12\x18\n" +
-	"\acreates\x18\t \x01(\bR\acreates\"J\n" +
+	"\acreates\x18\t \x01(\bR\acreates\x12#\n" +
+	"\rleast_version\x18\n" +
+	" \x01(\x03R\fleastVersion\x12\x18\n" +
+	"\acreated\x18\v \x01(\x03R\acreated\"J\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +

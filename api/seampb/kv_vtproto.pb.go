@@ -279,6 +279,8 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Delta = m.Delta
 	r.Otherwise = m.Otherwise.CloneVT()
 	r.Creates = m.Creates
+	r.LeastVersion = m.LeastVersion
+	r.Created = m.Created
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1309,6 +1311,12 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.Creates != that.Creates {
+		return false
+	}
+	if this.LeastVersion != that.LeastVersion {
+		return false
+	}
+	if this.Created != that.Created {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3061,6 +3069,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Created != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Created))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.LeastVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastVersion))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Creates {
 		i--
@@ -5558,6 +5576,12 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.Creates {
 		n += 2
+	}
+	if m.LeastVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastVersion))
+	}
+	if m.Created != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Created))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8472,6 +8496,44 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Creates = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastVersion", wireType)
+			}
+			m.LeastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Created", wireType)
+			}
+			m.Created = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Created |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15814,6 +15876,44 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Creates = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastVersion", wireType)
+			}
+			m.LeastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Created", wireType)
+			}
+			m.Created = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Created |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ func TestOneRestoreUndoesADeleteBesideWriters(t *testing.T) {
 	s.ok("backup", "--to", place)
 	s.ok("del", "j/b")
 	var first int64
-	_, err = c.DeleteSpan(t.Context(), []byte("j/"), []byte("j0"), client.RequestID("mistake"), client.EachPiece(func(p client.Piece) error {
+	last, err := c.DeleteSpan(t.Context(), []byte("j/"), []byte("j0"), client.RequestID("mistake"), client.EachPiece(func(p client.Piece) error {
 		if first == 0 {
 			s.ok("put", "j/z", "new")
 		}
@@ -32,6 +32,6 @@ func TestOneRestoreUndoesADeleteBesideWriters(t *testing.T) {
 	}))
 	must(t, err)
 	s.ok("backup", "--to", place, "--full")
-	s.ok("restore", "--from", place, "--prefix", "j/", "--deleted-from", fmt.Sprint(first))
+	s.ok("restore", "--from", place, "--prefix", "j/", "--deleted-from", fmt.Sprint(first), "--at", fmt.Sprint(last))
 	s.prints("j/a\told\nj/z\tnew\n", "scan", "--prefix", "j/")
 }

@@ -62,7 +62,9 @@ func TestRunbookUndoesADeleteBesideWriters(t *testing.T) {
 	export, file := []string{"export", "--prefix", "j/", "--deleted-from", fmt.Sprint(first)}, filepath.Join(t.TempDir(), "deleted.jsonl")
 	s.mentions("j/later", export...)
 	must(t, os.WriteFile(file, []byte(s.ok(append(export, "--at", fmt.Sprint(last))...)), 0o600))
-	s.prints("Wrote 4 keys.\n", "import", file)
+	if _, said, code := s.run("import", file); code != 3 || !strings.Contains(said, `j/twice had "old"`) || !strings.Contains(said, "Wrote 4 keys.") {
+		t.Errorf("the import exits with %d, and says %s", code, said)
+	}
 	s.prints("j/a\told\nj/n\tnew\nj/twice\tnew\nj/z\tnew\n", "scan", "--prefix", "j/")
 	s.fails(2, "later than --at", append(export, "--at", fmt.Sprint(first-1))...)
 	if got := s.ok("export", "--prefix", "k/", "--deleted-from", fmt.Sprint(first)); strings.TrimSpace(got) != "" {

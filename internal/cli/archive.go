@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,7 @@ func newArchiveCat() *cobra.Command {
 		Short: "Print archived keys as JSON lines",
 		Long: `Print the archived keys in order, as "seam export" would have. It checks all that it reads,
 and needs no cluster. A key that was archived, and then created and archived again, has a
-line for each time, oldest first.`,
+line for each time, oldest first, and all but the last have "earlier":true.`,
 		Example: "  seam archive cat --from s3://archive/ledger --prefix jrnl/2027-01/ | seam import -",
 	}
 	filesCommand(cmd, func(ctx context.Context, s *session, _ []string) error {
@@ -115,10 +116,22 @@ line for each time, oldest first.`,
 			return err
 		}
 		out := bufio.NewWriterSize(s.out, 256<<10)
-		if err := archive.Read(ctx, bucket, prefix, func(item client.Item) error {
-			_, err := out.Write(rows.Append(out.AvailableBuffer(), item))
+		var last rows.Row
+		printLast := func() (err error) {
+			if last.Key != nil {
+				_, err = out.Write(rows.Append(out.AvailableBuffer(), last))
+			}
 			return err
-		}); err != nil {
+		}
+		err = archive.Read(ctx, bucket, prefix, func(item client.Item) error {
+			last.Earlier = bytes.Equal(last.Key, item.Key)
+			defer func() { last = rows.Row{Item: item} }()
+			return printLast()
+		})
+		if err == nil {
+			err = printLast()
+		}
+		if err != nil {
 			return fmt.Errorf("cannot print all of %s: %w", from, err)
 		}
 		return out.Flush()

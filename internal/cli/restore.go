@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -65,8 +68,8 @@ what is added to the backup, until "seam open". Several such commands may run at
 With --prefix this command reads the files itself, and writes that prefix's keys to a live
 cluster where they have no value. It restores no request IDs, and is not atomic: balances
 that come back without their counterparts leave a ledger unbalanced. With --deleted-from it
-writes the keys that were deleted from then up to --at, each with the value that it lost.
-See docs/backup.md.`,
+undoes the deletes from then up to --at. It fails if a lost value cannot go back, and names
+the key. See docs/backup.md.`,
 		Example: `  seam restore --from /mnt/shared/ledger
   seam restore --from s3://backups/ledger --at 2030-01-02T15:04:05Z
   seam restore --from s3://backups/ledger --follow
@@ -226,14 +229,41 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	} else if err := connect(ctx, c); err != nil {
 		return err
 	}
-	return s.fill(c, false, func(f *rows.Filler) error {
-		return image.Scan(ctx, keys.Prefix(prefix), func(chunk *backup.Chunk) (err error) {
-			for i := 0; i < len(chunk.Versions) && err == nil; i++ {
-				err = f.Put(ctx, slices.Concat(as, chunk.Versions[i].Key[len(prefix):]), chunk.Versions[i].Value)
-			}
+	read := rows.OfImage
+	if deletedFrom != 0 {
+		read = rows.DeletedIn
+		if err := checkOneDelete(ctx, image, keys.Prefix(prefix), o.at); err != nil {
 			return err
+		}
+	}
+	return s.fill(c, false, func(f *rows.Filler) error {
+		return read(ctx, image, keys.Prefix(prefix), func(row rows.Row) error {
+			if !bytes.Equal(as, prefix) { // a copy undoes nothing
+				row.Key, row.Created, row.DeletedAt = slices.Concat(as, row.Key[len(prefix):]), 0, 0
+			}
+			return f.Put(ctx, row)
 		})
 	})
+}
+
+// checkOneDelete refuses to guess where the mistake ended. A key that was rightly deleted later, such as a voided hold, must stay so.
+func checkOneDelete(ctx context.Context, image *backup.Image, span keys.Span, at moment) error {
+	const mostListed = 10
+	if at.text != "" {
+		return nil
+	}
+	deletes := map[int64]uint64{}
+	if err := rows.DeletedIn(ctx, image, span, func(row rows.Row) error {
+		deletes[row.DeletedAt]++
+		return nil
+	}); err != nil || len(deletes) < 2 {
+		return err
+	}
+	var list strings.Builder
+	for _, timestamp := range slices.Sorted(maps.Keys(deletes))[:min(len(deletes), mostListed)] {
+		fmt.Fprintf(&list, "\n  %d  %s  %s", timestamp, clockTime(timestamp), plural(deletes[timestamp], "key"))
+	}
+	return invalid(fmt.Errorf("nothing was written, since keys were deleted at %d times, and some perhaps rightly: give --at the last mistaken one. The earliest are:%s", len(deletes), &list))
 }
 
 // leaderCommand is a command that talks to the ranges' leaders, and outwaits their changes.

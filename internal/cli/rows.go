@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/rows"
 )
@@ -26,9 +29,22 @@ type filledJSON struct {
 func (s *session) fill(c *client.Client, overwrite bool, source func(*rows.Filler) error) error {
 	f, steps := &rows.Filler{Client: c, Overwrite: overwrite}, s.steps()
 	f.Progress = func() { steps.say(plural(f.Written+f.Kept, "row") + " so far") }
+	owed := false
+	f.Report = func(l rows.Loss) {
+		steps.bar.clear()
+		fmt.Fprintf(s.err, "not back: %s had %.200q: %s\n", keys.Escape(l.Key), l.Value, l.Cause)
+		if l.IsOwed() {
+			owed = true
+			fmt.Fprintf(s.err, "  %s\n", addCommand(l))
+		}
+	}
 	err := source(f)
 	err = cmp.Or(f.Flush(), err)
-	if steps.bar.clear(); err != nil && f.Written > 0 {
+	steps.bar.clear()
+	if f.Renumbered > 0 {
+		fmt.Fprintf(s.err, "warning: the sequence numbers of %s begin again, since only after \"seam upgrade\" can they be kept\n", plural(f.Renumbered, "counter"))
+	}
+	if err != nil && f.Written > 0 {
 		return fmt.Errorf("%w; %s had been written, and it is safe to run the command again", err, plural(f.Written, "key"))
 	} else if err != nil {
 		return err
@@ -37,7 +53,18 @@ func (s *session) fill(c *client.Client, overwrite bool, source func(*rows.Fille
 	if f.Kept > 0 {
 		text += fmt.Sprintf(" Left %s that had a value already.", plural(f.Kept, "key"))
 	}
-	return s.printApplied(filledJSON{f.Written, f.Kept}, "%s", text)
+	if f.Lost == 0 {
+		return s.printApplied(filledJSON{f.Written, f.Kept}, "%s", text)
+	} else if owed {
+		text += ` If a counter began again from 0, run the "seam add" below its name, which applies only once.`
+	}
+	return exitError{exitNo, fmt.Errorf("%s named above could not be put back. %s", plural(f.Lost, "lost value"), text)}
+}
+
+// addCommand is what gives a counter a value that it has lost, quoted for a shell.
+func addCommand(l rows.Loss) string {
+	key := "'" + strings.ReplaceAll(keys.Escape(l.Key), "'", `'\''`) + "'"
+	return fmt.Sprintf("seam add --request-id %s --escaped -- %s %s", l.RequestID(), key, l.Value)
 }
 
 func newImport() *cobra.Command {
@@ -52,7 +79,10 @@ Give bytes that are not text as "key_base64" or "value_base64". Keys that have a
 keep it, unless --overwrite is given. The rows are ordinary writes, and not atomic together.
 
 A bad row is named by its line. A file is checked before any of it is written. A pipe
-is written up to its first bad row.`,
+may have been written up to its first bad row.
+
+The rows of "seam export --deleted-from" undo a delete. If a lost value cannot go back,
+the command names its key, and fails once it has written the rest.`,
 		Example: "  seam import accounts.jsonl\n  gunzip -c accounts.jsonl.gz | seam import -",
 	}
 	// --overwrite is off by default, for the reasons at rows.Filler (journal/decisions/backups.md).
@@ -76,7 +106,7 @@ is written up to its first bad row.`,
 			return err
 		}
 		return s.fill(c, *overwrite, func(f *rows.Filler) error {
-			err := rows.Read(in, escaped, func(key, value []byte) error { return f.Put(ctx, key, value) })
+			err := rows.Read(in, escaped, func(row rows.Row) error { return f.Put(ctx, row) })
 			if _, bad := errors.AsType[rows.BadRow](err); bad {
 				return invalid(fmt.Errorf("%s: %w", in.Name(), err))
 			}
@@ -94,7 +124,7 @@ func checkRows(ctx context.Context, in *os.File, escaped bool) error {
 	if err != nil || isTerminal(in) {
 		return nil
 	}
-	if err := rows.Read(in, escaped, func(_, _ []byte) error { return ctx.Err() }); err != nil {
+	if err := rows.Read(in, escaped, func(rows.Row) error { return ctx.Err() }); err != nil {
 		return err
 	}
 	_, err = in.Seek(start, io.SeekStart)
@@ -110,7 +140,7 @@ empty START or END is that end of the keyspace. They are one snapshot, which has
 write that was acknowledged before the command began. It holds no request IDs.
 
 With --deleted-from it prints the keys that were deleted from then up to --at, or up to
-now. Each has the value that it lost, so an import of them undoes the deletes.
+now. Each has a line for every value that it lost, so an import of them undoes the deletes.
 
 An export that may take longer than history.keep needs a pin.`,
 		Example: "  seam export --prefix acct/ > accounts.jsonl\n  seam export '' '' --at $(seam pin create export --ttl 2h) | gzip > all.jsonl.gz",
@@ -120,7 +150,13 @@ An export that may take longer than history.keep needs a pin.`,
 	var bounds spanArgs
 	return bounds.takeSpan(dataCommand(cmd, 0, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
 		span, out := bounds.span(args), bufio.NewWriterSize(s.out, 256<<10)
-		items := c.Iterate(ctx, span.Start, span.End, append(at.options(c), client.Snapshot())...)
+		var items iter.Seq2[rows.Row, error] = func(yield func(rows.Row, error) bool) {
+			for item, err := range c.Iterate(ctx, span.Start, span.End, append(at.options(c), client.Snapshot())...) {
+				if !yield(rows.Row{Item: item}, err) {
+					return
+				}
+			}
+		}
 		if deleted.text != "" {
 			// The read refuses a time to come, for which a feed would wait.
 			page, err := c.Scan(ctx, span.Start, span.End, append(at.options(c), client.Snapshot(), client.ForPaging(), client.Limit(1))...)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/txn/plan"
@@ -10,6 +11,9 @@ import (
 
 // errSpill ends a write's attempts at its own key, which keeps no more request IDs. No caller sees it.
 var errSpill = errors.New("the write must be made as a transaction")
+
+// ErrNoRoomForID refuses the request ID of a write that sets a version, if its key keeps no more IDs. No transaction can stand for that write.
+var ErrNoRoomForID = fmt.Errorf("%w: the key has no room for another request ID", ErrRefused)
 
 // spill owns a call that has met errSpill, and ends it by the transaction that stands for its write.
 func (k *call) spill() {
@@ -22,6 +26,10 @@ func (k *call) spill() {
 		w.Key, w.RequestId = plan.SpillID(w.Key, w.RequestId), nil
 		k.mu.Unlock()
 		k.attempt()
+		return
+	} else if w.Revives() {
+		k.mu.Unlock()
+		k.finish(nil, ErrNoRoomForID)
 		return
 	}
 	w := k.req.Write.CloneVT() // a caller that leaves takes its memory back

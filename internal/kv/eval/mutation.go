@@ -9,10 +9,12 @@ import (
 // outcome is what a chain of mutations makes of a key's present version.
 type outcome struct {
 	// change is NONE, PUT, DELETE, or ADD for a put of the total.
-	change  seampb.Mutation_Kind
-	value   []byte
-	skipped uint32
-	counter cell.Counter
+	change seampb.Mutation_Kind
+	value  []byte
+	// leastVersion and created are those of the mutation that ran.
+	leastVersion, created int64
+	skipped               uint32
+	counter               cell.Counter
 	// bound is BELOW_FLOOR or ABOVE_CEILING if an add would have passed one.
 	bound seampb.Decline_Reason
 	// ran is set if some mutation's conditions held.
@@ -29,7 +31,8 @@ func decide(m *seampb.Mutation, v mvcc.Version) (o outcome) {
 	for ; m != nil && !allHold(m.Conditions, present); m = m.Otherwise {
 		o.skipped++
 	}
-	switch o.ran = m != nil; m.GetKind() {
+	o.ran, o.leastVersion, o.created = m != nil, m.GetLeastVersion(), m.GetCreated()
+	switch m.GetKind() {
 	case seampb.Mutation_PUT:
 		if o.exists = m.Creates && present.Live(); !o.exists {
 			o.change, o.value = seampb.Mutation_PUT, m.Value

@@ -131,6 +131,10 @@ func validateChain(m *seampb.Mutation) *seampb.Error {
 			return invalid("a span delete takes no value, conditions or alternatives")
 		case len(m.End) > 0:
 			return invalid("only a span delete has an end")
+		case (m.LeastVersion != 0 || m.Created != 0) && m.Kind != seampb.Mutation_PUT && m.Kind != seampb.Mutation_TOUCH:
+			return invalid("only a put or a touch sets a version")
+		case m.LeastVersion < 0 || m.LeastVersion > seampb.MaxLeastVersion || m.Created < 0:
+			return invalid("the version %d or the time of creation %d is out of range", m.LeastVersion, m.Created)
 		case len(m.Value) > keys.MaxValueSize:
 			return invalid("the value has %d bytes; the limit is %d", len(m.Value), keys.MaxValueSize)
 		}

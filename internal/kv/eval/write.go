@@ -126,7 +126,11 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 	}
 	switch o.change {
 	case seampb.Mutation_PUT:
-		return a.put(key, present, o.value, 1, ts)
+		v := a.successor(present, o.value, max(1, o.leastVersion-present.Count), ts)
+		if !present.Live() && o.created != 0 {
+			v.Created = min(o.created, ts)
+		}
+		return a.store(key, present, v)
 	case seampb.Mutation_ADD:
 		var digits [20]byte
 		return a.put(key, present, o.counter.Append(digits[:0]), 1, ts)
@@ -138,14 +142,24 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 
 // put makes the version that some number of writes leave.
 func (a *attempt) put(key []byte, present mvcc.Version, value []byte, writes, ts int64) error {
+	return a.store(key, present, a.successor(present, value, writes, ts))
+}
+
+func (a *attempt) successor(present mvcc.Version, value []byte, writes, ts int64) mvcc.Version {
 	v := mvcc.Version{Timestamp: ts, Created: ts, Count: present.Count + writes, Nonce: a.nonce, Value: value}
 	if present.Live() {
 		v.Created = present.Created
-		a.s.retire(mvcc.LiveSize(key, present.Value), ts)
-	} else {
-		a.s.DeletedBytes = max(a.s.DeletedBytes-mvcc.LiveSize(key, value), 0)
 	}
-	a.s.LiveBytes += mvcc.LiveSize(key, value)
+	return v
+}
+
+func (a *attempt) store(key []byte, present, v mvcc.Version) error {
+	if present.Live() {
+		a.s.retire(mvcc.LiveSize(key, present.Value), v.Timestamp)
+	} else {
+		a.s.DeletedBytes = max(a.s.DeletedBytes-mvcc.LiveSize(key, v.Value), 0)
+	}
+	a.s.LiveBytes += mvcc.LiveSize(key, v.Value)
 	return a.b.Put(key, v)
 }
 

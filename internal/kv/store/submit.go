@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/arena"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/readindex"
@@ -47,6 +48,8 @@ func (s *Store) SubmitIn(requests []arena.Request, to Responder) {
 			c.Respond(&seampb.Response{Error: invalid})
 		} else if s.Ended() {
 			c.Refuse(seampb.Error_REFUSED, nil, "%v", seampb.ErrEnded)
+		} else if c.Request.Write.Revives() && !s.env.Versions.MayWrite(version.Five) {
+			c.Refuse(seampb.Error_REFUSED, nil, "%s", seampb.WhyNoRevival)
 		} else {
 			r.add(c)
 		}

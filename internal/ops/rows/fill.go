@@ -1,11 +1,14 @@
 package rows
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 )
 
@@ -21,44 +24,89 @@ type Filler struct {
 	Overwrite bool
 	// Progress, if set, is called after each batch.
 	Progress func()
+	// Report is told of each lost value that is not back, one call at a time.
+	Report func(Loss)
 
-	// Written and Kept count the rows that were written, and those whose keys had a value. Flush makes them exact.
-	Written, Kept uint64
+	// Written, Kept and Lost count the rows that were written, those whose keys had a value, and those that were reported.
+	// Renumbered counts the counters that were written without their versions. Flush makes them exact.
+	Written, Kept, Lost, Renumbered uint64
 
+	// version is the cluster's, once a row has needed it.
+	version  version.Version
 	inFlight sync.WaitGroup
 	keys     map[string]bool
+	last     []byte
 	bytes    int
 	mu       sync.Mutex
 	err      error
 }
 
-// Put keeps its arguments. An error may be that of an earlier row.
-func (f *Filler) Put(ctx context.Context, key, value []byte) error {
-	if f.keys == nil || len(f.keys) >= batchRows || f.bytes >= batchBytes || f.keys[string(key)] {
+// Put keeps the row. An error may be that of an earlier one.
+func (f *Filler) Put(ctx context.Context, row Row) error {
+	again := f.keys[string(row.Key)]
+	if f.keys == nil || len(f.keys) >= batchRows || f.bytes >= batchBytes || again {
 		if err := f.Flush(); err != nil {
 			return err
 		}
 	}
-	f.keys[string(key)], f.bytes = true, f.bytes+len(key)+len(value)
-	op := client.OpPutIfAbsent(key, value)
-	if f.Overwrite {
-		op = client.OpPut(key, value)
+	f.keys[string(row.Key)], f.bytes = true, f.bytes+len(row.Key)+len(row.Value)
+	if f.version == 0 && (row.Created != 0 || row.Version > 1) {
+		v, err := client.ClusterVersion(ctx, f.Client)
+		if err != nil {
+			return err
+		}
+		f.version = v
+	}
+	// Of the values that a key has lost, the latest comes first, and no other may replace it.
+	overwrite := f.Overwrite && (row.DeletedAt == 0 || !bytes.Equal(row.Key, f.last))
+	f.last = row.Key
+	if row.Created != 0 && !overwrite {
+		f.inFlight.Go(func() { f.note(row, f.revive(ctx, row)) })
+		return nil
 	}
 	f.inFlight.Add(1)
-	f.Client.Go(ctx, op, func(_ client.Result, err error) {
-		defer f.inFlight.Done()
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		switch {
-		case err == nil:
-			f.Written++
-		case errors.Is(err, client.ErrConditionFailed):
-			f.Kept++
-		case f.err == nil || errors.Is(err, client.ErrUnknownOutcome):
-			f.err = fmt.Errorf("writing %.100q: %w", key, err)
-		}
+	f.Client.Go(ctx, client.OpMutate(row.Key, f.putOf(row, overwrite)), func(_ client.Result, err error) {
+		f.note(row, err)
+		f.inFlight.Done()
 	})
 	return nil
+}
+
+func (f *Filler) canRevive() bool { return f.version >= version.Five }
+
+func (f *Filler) putOf(row Row, overwrite bool) *seampb.Mutation {
+	put := &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: row.Value}
+	if !overwrite {
+		put.Conditions = []*seampb.Condition{client.VersionIs(0)}
+	}
+	if row.Version > 1 && f.canRevive() {
+		put.LeastVersion = row.Version
+	}
+	if row.Created != 0 && f.canRevive() {
+		put.Created = row.revivedAt()
+	}
+	return put
+}
+
+// note counts what became of a row.
+func (f *Filler) note(row Row, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	why, lost := errors.AsType[Cause](err)
+	switch {
+	case err == nil:
+		f.Written++
+		if hasSequence(row.Item) && !f.canRevive() {
+			f.Renumbered++
+		}
+	case lost:
+		f.Lost++
+		f.Report(Loss{row, why})
+	case errors.Is(err, client.ErrConditionFailed):
+		f.Kept++
+	case f.err == nil || errors.Is(err, client.ErrUnknownOutcome):
+		f.err = fmt.Errorf("writing %.100q: %w", row.Key, err)
+	}
 }
 
 // Flush waits for all that has been put.

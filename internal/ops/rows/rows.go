@@ -15,8 +15,10 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/txn/cell"
 )
 
 // maxLine has room for the longest key and value, with every byte written as \u00NN or \\xNN.
@@ -28,14 +30,45 @@ type line struct {
 	KeyBase64   *string        `json:"key_base64,omitzero"`
 	Value       jsontext.Value `json:"value,omitzero"`
 	ValueBase64 *string        `json:"value_base64,omitzero"`
-	// An import stores none of these, since it makes new versions.
+	// Sequence is a counter's version, by which the lines of its statement are numbered.
+	Sequence jsontext.Value `json:"sequence,omitzero"`
+	// Earlier means that the next line has the key's later value.
+	Earlier bool `json:"earlier,omitzero"`
+	// DeletedAt marks a value that a delete took. Only then does an import use Timestamp and Created.
+	DeletedAt jsontext.Value `json:"deleted_at,omitzero"`
 	Timestamp jsontext.Value `json:"timestamp,omitzero"`
 	Created   jsontext.Value `json:"created,omitzero"`
 	Version   jsontext.Value `json:"version,omitzero"`
 }
 
-// Append appends an item's line.
-func Append(to []byte, item client.Item) []byte { return append(appendItem(to, item), "}\n"...) }
+// A Row is a key's value as some source has it. Numbers that the source lacks are 0.
+type Row struct {
+	client.Item
+	// DeletedAt is set if writing the row undoes a delete.
+	DeletedAt int64
+	// Earlier means that the source goes on with the key's later value.
+	Earlier bool
+}
+
+func isCounter(value []byte) bool { return len(value) > 0 && cell.ParseWide(string(value)) != nil }
+
+// hasSequence reports whether a plain put would make the item's sequence numbers begin again.
+func hasSequence(item client.Item) bool { return item.Version > 1 && isCounter(item.Value) }
+
+// Append appends a row's line.
+func Append(to []byte, r Row) []byte {
+	to = appendItem(to, r.Item)
+	if r.DeletedAt != 0 {
+		to = fmt.Appendf(to, `,"deleted_at":"%d","created":"%d"`, r.DeletedAt, r.Created)
+	}
+	if r.DeletedAt != 0 || hasSequence(r.Item) {
+		to = strconv.AppendInt(append(to, `,"sequence":`...), r.Version, 10)
+	}
+	if r.Earlier {
+		to = append(to, `,"earlier":true`...)
+	}
+	return append(to, "}\n"...)
+}
 
 // AppendChange appends a line of a feed. It spells keys and values as Append does, so that a feed can keep an export up to date.
 func AppendChange(to []byte, c client.Change) []byte {
@@ -72,32 +105,39 @@ func (e BadRow) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err
 // Read calls fn, which may keep its arguments, for each row. It takes UTF-8, or UTF-16 with a byte order mark,
 // and passes over blank lines. With escaped, \xNN in text is a byte.
 // Neighbors that have one key, and timestamps, are its versions, as an archive prints them. Only the last is a row.
-func Read(r io.Reader, escaped bool, fn func(key, value []byte) error) error {
+func Read(r io.Reader, escaped bool, fn func(Row) error) error {
 	var held row
 	release := func() error {
-		if held.key == nil {
+		if held.Key == nil {
 			return nil
 		}
 		defer func() { held = row{} }()
-		return fn(held.key, held.value)
+		return fn(held.Row)
 	}
 	err := readLines(r, escaped, func(next row) error {
-		if !held.stamped || !next.stamped || !bytes.Equal(held.key, next.key) {
+		if !held.stamped || !next.stamped || !bytes.Equal(held.Key, next.Key) {
 			if err := release(); err != nil {
 				return err
 			}
 		}
-		if held = next; next.stamped {
+		held = next
+		if next.stamped {
 			return nil
 		}
 		return release()
 	})
-	return cmp.Or(release(), err)
+	if err != nil { // the line that is lost may have been the held key's last
+		return err
+	} else if held.Earlier {
+		return BadRow{held.line, errors.New(`the input is cut short, since it lacks this key's later value; if you want this one, leave out "earlier"`)}
+	}
+	return release()
 }
 
 type row struct {
-	key, value []byte
-	stamped    bool
+	Row
+	line    int
+	stamped bool
 }
 
 func readLines(r io.Reader, escaped bool, fn func(row) error) error {
@@ -118,6 +158,7 @@ func readLines(r io.Reader, escaped bool, fn func(row) error) error {
 		if err != nil {
 			return cmp.Or(lines.Err(), error(BadRow{number, err}))
 		}
+		next.line = number
 		if err := fn(next); err != nil {
 			return err
 		}
@@ -154,7 +195,7 @@ func parse(text []byte, escaped bool) (row, error) {
 	}
 	switch {
 	case err != nil:
-	case !escaped && (l.Created != nil || l.Version != nil) && (l.Key != nil && mayBeEscaped(key) || l.Value != nil && mayBeEscaped(value)):
+	case !escaped && l.DeletedAt == nil && (l.Created != nil || l.Version != nil) && (l.Key != nil && mayBeEscaped(key) || l.Value != nil && mayBeEscaped(value)):
 		err = errors.New(`it has \xNN, which is one byte in the rows of "seam scan" and "seam get": pass --escaped for those, or leave out "created" and "version" to keep the text`)
 	case len(key) == 0:
 		err = errors.New("the key is empty")
@@ -163,7 +204,26 @@ func parse(text []byte, escaped bool) (row, error) {
 	case len(value) > keys.MaxValueSize:
 		err = fmt.Errorf("the value has %d bytes; the limit is %d", len(value), keys.MaxValueSize)
 	}
-	return row{key, value, l.Timestamp != nil}, err
+	r := row{Row: Row{Item: client.Item{Key: key, Value: value}, Earlier: l.Earlier}, stamped: l.Timestamp != nil && l.DeletedAt == nil}
+	if err == nil && l.Sequence != nil {
+		err = number("sequence", l.Sequence, &r.Version)
+	}
+	if err == nil && l.DeletedAt != nil {
+		err = cmp.Or(number("deleted_at", l.DeletedAt, &r.DeletedAt), number("timestamp", l.Timestamp, &r.Modified), number("created", l.Created, &r.Created))
+	}
+	return r, err
+}
+
+// number takes one with or without quotes.
+func number(name string, text jsontext.Value, to *int64) error {
+	n, err := strconv.ParseInt(string(bytes.Trim(text, `"`)), 10, 64)
+	if text == nil {
+		return fmt.Errorf(`it has no "%s"`, name)
+	} else if err != nil || n <= 0 || name == "sequence" && n > seampb.MaxLeastVersion {
+		return fmt.Errorf(`"%s" must be a positive whole number, as an export writes it, and is %.30s`, name, text)
+	}
+	*to = n
+	return nil
 }
 
 // mayBeEscaped reports whether some other bytes are printed as this text.
@@ -219,6 +279,8 @@ func explain(text []byte, err error) error {
 		return fmt.Errorf("it ends before its object does, but %s", example)
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf(`it has the field %.40q, but a row has "key" and "value"`, meaning.JSONPointer.LastToken())
+	case isMeaning && meaning.JSONPointer.LastToken() == "earlier":
+		return errors.New(`"earlier" must be true or false`)
 	case isMeaning:
 		return fmt.Errorf("%.40q must be a string", meaning.JSONPointer.LastToken())
 	case isSyntax:

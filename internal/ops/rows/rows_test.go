@@ -17,8 +17,8 @@ import (
 )
 
 func readAll(text string, escaped bool) (got string, _ error) {
-	err := Read(strings.NewReader(text), escaped, func(key, value []byte) error {
-		got += fmt.Sprintf("%q=%q ", key, value)
+	err := Read(strings.NewReader(text), escaped, func(row Row) error {
+		got += fmt.Sprintf("%q=%q ", row.Key, row.Value)
 		return nil
 	})
 	return got, err
@@ -113,7 +113,7 @@ func FuzzEveryItemComesBack(f *testing.F) {
 		if len(key) == 0 || len(key) > keys.MaxKeySize || len(value) > keys.MaxValueSize {
 			t.Skip()
 		}
-		if got, err := readAll(string(Append(nil, client.Item{Key: key, Value: value})), false); err != nil || got != fmt.Sprintf("%q=%q ", key, value) {
+		if got, err := readAll(string(Append(nil, Row{Item: client.Item{Key: key, Value: value}})), false); err != nil || got != fmt.Sprintf("%q=%q ", key, value) {
 			t.Errorf("%.100s, %v", got, err)
 		}
 	})
@@ -122,11 +122,27 @@ func FuzzEveryItemComesBack(f *testing.F) {
 func TestFeedSpellsWhatExportDoes(t *testing.T) {
 	for _, text := range []string{"Café\u00a0Nord", "rent\n", `\x41`, "\xff"} {
 		item := client.Item{Key: []byte(text), Value: []byte(text)}
-		exported := string(Append(nil, item))
+		exported := string(Append(nil, Row{Item: item}))
 		key, _, _ := strings.Cut(exported, `"value`)
 		put, deleted := string(AppendChange(nil, client.Change{Item: item})), string(AppendChange(nil, client.Change{Item: item, Deleted: true}))
 		if !strings.HasPrefix(put, strings.TrimSuffix(exported, "}\n")) || !strings.HasPrefix(deleted, key+`"deleted":true`) {
 			t.Errorf("an export has %sand a feed %s%s", exported, put, deleted)
 		}
+	}
+}
+
+// An import keeps what it has written, so a repeat could never replace an earlier value.
+func TestInputThatIsCutShortGivesNoEarlierValue(t *testing.T) {
+	item := client.Item{Key: []byte("k"), Value: []byte("old"), Modified: 1}
+	earlier := Append(nil, Row{Item: item, Earlier: true})
+	item.Value, item.Modified = []byte("new"), 2
+	whole := string(Append(earlier, Row{Item: item}))
+	for cut := 1; cut < len(whole)-1; cut++ {
+		if got, err := readAll(whole[:cut], false); got != "" || err == nil {
+			t.Errorf("%q gives %s, %v", whole[:cut], got, err)
+		}
+	}
+	if got, err := readAll(whole, false); got != `"k"="new" ` || err != nil {
+		t.Errorf("%q gives %s, %v", whole, got, err)
 	}
 }

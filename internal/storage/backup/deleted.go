@@ -1,16 +1,20 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+
+	"github.com/google/btree"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// FindDeleted is FindSpan for the keys that were deleted from one time through another, each as it was just before its last such
-// delete. No one state has them all, since each range has its own time for a span delete, and is written until then.
+// FindDeleted is FindSpan for the values that were deleted from one time through another. No one state has them all, since each range
+// has its own time for a span delete, and is written until then. A Scan gives each such value and then its deletion, by key and time.
 func FindDeleted(ctx context.Context, b Bucket, from, through int64, span keys.Span) (*Image, error) {
 	whole, err := FindSpan(ctx, b, through, span)
 	if err != nil {
@@ -44,24 +48,58 @@ func FindDeleted(ctx context.Context, b Bucket, from, through int64, span keys.S
 	return im, nil
 }
 
-// gatherLosses is gatherChanges and layOverBase for FindDeleted. It leaves the lost versions in newest.
+// gatherLosses is gatherChanges and layOverBase for FindDeleted.
 func (m *merge) gatherLosses() error {
-	counts := func(v *seampb.Item) bool { return v.Deleted() && m.deletedFrom <= v.Modified && v.Modified <= m.at }
+	type loss struct{ deletion, value *seampb.Item }
+	order := func(a, b *seampb.Item) int {
+		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.Modified, b.Modified))
+	}
+	losses := btree.NewG(32, func(a, b *loss) bool { return order(a.deletion, b.deletion) < 0 })
+	size := func(v *seampb.Item) int { return len(v.GetKey()) + len(v.GetValue()) + heldOverhead }
+	// It makes room by ending the span sooner, and keeps all of a key's losses together.
+	grow := func(by int) {
+		for m.held += by; m.held > m.mergeBytes; {
+			first, _ := losses.Min()
+			last, _ := losses.Max()
+			if bytes.Equal(first.deletion.Key, last.deletion.Key) {
+				return
+			}
+			for m.span.End = last.deletion.Key; !m.span.Contains(last.deletion.Key); last, _ = losses.Max() {
+				losses.DeleteMax()
+				m.held -= size(last.deletion) + size(last.value)
+			}
+		}
+	}
 	if err := m.eachVersion(m.changes, func(v *seampb.Item) {
-		if counts(v) {
-			m.hold(v)
+		if v.Deleted() && m.deletedFrom <= v.Modified && v.Modified <= m.at && !losses.Has(&loss{deletion: v}) {
+			losses.ReplaceOrInsert(&loss{deletion: v.CloneVT()})
+			grow(size(v) + size(nil))
 		}
 	}); err != nil {
 		return err
 	}
-	deletes := m.newest.Clone()
-	m.newest.Clear(false)
-	m.held = 0
-	return m.eachVersion(m.chain(), func(v *seampb.Item) {
-		if last, found := deletes.Get(v); found && v.Modified < last.Modified && !counts(v) {
-			m.hold(v)
+	if err := m.eachVersion(m.chain(), func(v *seampb.Item) {
+		var next *loss
+		losses.AscendGreaterOrEqual(&loss{deletion: &seampb.Item{Key: v.Key, Modified: v.Modified + 1}}, func(l *loss) bool {
+			next = l
+			return false
+		})
+		if next != nil && bytes.Equal(next.deletion.Key, v.Key) && v.Modified > next.value.GetModified() {
+			more := size(v) - size(next.value)
+			next.value = v.CloneVT()
+			grow(more)
 		}
+	}); err != nil {
+		return err
+	}
+	losses.Ascend(func(l *loss) bool {
+		if l.value != nil && !l.value.Deleted() {
+			m.out.put(l.value)
+			m.out.put(l.deletion)
+		}
+		return m.out.err == nil
 	})
+	return m.out.err
 }
 
 func (m *merge) eachVersion(manifests []*Manifest, fn func(*seampb.Item)) error {

@@ -17,7 +17,7 @@ func (c *madeUpCluster) lost(from, through int64) (lost []*seampb.Item) {
 	var held *seampb.Item
 	for _, w := range slices.Backward(c.writes) {
 		if w.Deleted() && from <= w.Modified && w.Modified <= through && held != nil && !held.Deleted() && bytes.Equal(held.Key, w.Key) {
-			lost = append(slices.DeleteFunc(lost, func(v *seampb.Item) bool { return bytes.Equal(v.Key, w.Key) }), held)
+			lost = append(lost, held, w)
 		}
 		held = w
 	}

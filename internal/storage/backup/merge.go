@@ -47,11 +47,7 @@ type merge struct {
 
 func (m *merge) run(whole keys.Span) error {
 	if m.deletedFrom != 0 {
-		if err := m.gatherLosses(); err != nil {
-			return err
-		}
-		m.release(keys.Span{})
-		return m.out.err
+		return m.gatherLosses()
 	}
 	if err := m.gatherChanges(whole); err != nil {
 		return err

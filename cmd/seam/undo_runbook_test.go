@@ -1,0 +1,203 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/seamkv/seam/client"
+	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/ops/local/localtest"
+)
+
+// A mishap is a cluster with a backup, in which the keys of acct/ are deleted by mistake.
+type mishap struct {
+	shell
+	c           *client.Client
+	place       string
+	first, last int64
+	// recipe is the runbook's line that undoes the deletes.
+	recipe string
+}
+
+// eachUndo runs a test with each of the runbook's two commands.
+func eachUndo(t *testing.T, test func(m *mishap)) {
+	t.Parallel()
+	page, err := os.ReadFile("../../docs/runbooks.md")
+	must(t, err)
+	recipes := regexp.MustCompile(`(?m)^    (seam (\w+) .*--deleted-from FIRST.*)$`).FindAllStringSubmatch(string(page), -1)
+	if len(recipes) != 2 {
+		t.Fatalf("the runbook has these commands: %q", recipes)
+	}
+	for _, recipe := range recipes {
+		t.Run(recipe[2], func(t *testing.T) {
+			t.Parallel()
+			cluster, s := startCluster(t, local.Config{Nodes: 1})
+			c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
+			must(t, err)
+			defer c.Close()
+			m := &mishap{shell: s, c: c, place: t.TempDir(), recipe: recipe[1]}
+			m.ok("backup", "--to", m.place)
+			test(m)
+		})
+	}
+}
+
+func (m *mishap) deleteAll() {
+	at, err := m.c.DeleteSpan(m.Context(), []byte("acct/"), []byte("acct0"))
+	must(m.T, err)
+	if m.last = at; m.first == 0 {
+		m.first = at
+	}
+}
+
+func (m *mishap) script(line string) *exec.Cmd {
+	cmd := exec.CommandContext(m.Context(), "sh", "-ec", line)
+	cmd.Dir, cmd.Env = m.TempDir(), append(m.command().Env, "PATH="+filepath.Dir(localtest.Binary(m.T))+":"+os.Getenv("PATH"))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return cmd
+}
+
+func (m *mishap) undoCommand() *exec.Cmd {
+	m.ok("backup", "--to", m.place)
+	return m.script(strings.NewReplacer("jrnl/d2/", "acct/", "PLACE", m.place, "FIRST", fmt.Sprint(m.first), "LAST", fmt.Sprint(m.last)).Replace(m.recipe))
+}
+
+func (m *mishap) undo(code int, mentions string) string {
+	m.Helper()
+	cmd := m.undoCommand()
+	out, _ := cmd.CombinedOutput()
+	if cmd.ProcessState.ExitCode() != code || !strings.Contains(string(out), mentions) {
+		m.Fatalf("%v exits with %d, and says %s", cmd.Args, cmd.ProcessState.ExitCode(), out)
+	}
+	return string(out)
+}
+
+// pay credits Alice, and gives her statement a numbered line with her balance.
+func (m *mishap) pay(amount int64) error {
+	alice := []byte("acct/alice")
+	_, err := m.c.Commit(m.Context(), client.NewTxn().Transfer([]byte("bank"), alice, amount).
+		PutLine([]client.Field{client.Text("stmt/"), client.SequenceOf(alice)}, []client.Field{client.BalanceOf(alice)}))
+	return err
+}
+
+func (m *mishap) requireStatementToEndWith(balance string) {
+	m.Helper()
+	page, err := m.c.Scan(m.Context(), []byte("stmt/"), []byte("stmt0"), client.Reverse(), client.Limit(1))
+	if must(m.T, err); string(page.Items[0].Value) != balance {
+		m.Errorf("the latest line is %s=%s, and not %s", page.Items[0].Key, page.Items[0].Value, balance)
+	}
+	m.prints(balance+"\n", "get", "acct/alice")
+}
+
+func TestUndoGivesBackAWorkingAccount(t *testing.T) {
+	eachUndo(t, func(m *mishap) {
+		for range 5 {
+			must(m.T, m.pay(10))
+		}
+		m.deleteAll()
+		m.undo(0, "Wrote 1 key.")
+		must(m.T, m.pay(10))
+		m.undo(0, "Left 1 key")
+		m.requireStatementToEndWith("60")
+
+		// The second loss includes the first.
+		m.deleteAll()
+		m.undo(0, "Wrote 1 key.")
+		must(m.T, m.pay(10))
+		m.requireStatementToEndWith("70")
+	})
+}
+
+func TestUndoNamesEveryValueThatIsNotBack(t *testing.T) {
+	for _, deletes := range []int{1, 2} {
+		t.Run(fmt.Sprint(deletes), func(t *testing.T) {
+			eachUndo(t, func(m *mishap) {
+				for range 10 {
+					must(m.T, m.pay(10))
+				}
+				m.deleteAll()
+				m.ok("transfer", "bank", "acct/alice", "5")
+				if deletes == 2 {
+					m.deleteAll()
+				}
+				if err := m.pay(1); !errors.Is(err, client.ErrExists) {
+					m.Fatalf("a payment before the undo gives %v", err)
+				}
+				for range 2 {
+					add := regexp.MustCompile(`(?m)^  seam add .*$`).FindAllString(m.undo(3, `acct/alice had "100"`), -1)
+					must(m.T, m.script(strings.Join(add, "\n")).Run())
+				}
+				must(m.T, m.pay(1))
+				m.requireStatementToEndWith("106")
+			})
+		})
+	}
+}
+
+func TestUndoLeavesAloneWhatWasRightlyDeletedLater(t *testing.T) {
+	eachUndo(t, func(m *mishap) {
+		m.ok("add", "acct/hold-1", "30")
+		m.deleteAll()
+		m.ok("add", "acct/hold-2", "30")
+		m.ok("del", "acct/hold-2")
+		m.ok("backup", "--to", m.place)
+		m.fails(2, "give --at", "restore", "--from", m.place, "--prefix", "acct/", "--deleted-from", fmt.Sprint(m.first))
+		m.undo(0, "Wrote 1 key.")
+		m.ok("del", "acct/hold-1")
+		m.undo(3, "acct/hold-1")
+		m.prints("", "scan", "--prefix", "acct/")
+	})
+}
+
+func TestUndoThatIsKilledGoesOn(t *testing.T) {
+	eachUndo(t, func(m *mishap) {
+		const accounts = 8000
+		txn := client.NewTxn()
+		for _, key := range numbered("acct/", accounts) {
+			txn.Add([]byte(key), 7)
+		}
+		for range 2 {
+			_, err := m.c.Commit(m.Context(), txn)
+			must(m.T, err)
+		}
+		m.deleteAll()
+		cmd := m.undoCommand()
+		must(m.T, cmd.Start())
+		for batch, err := range m.c.Watch(m.Context(), []byte("acct/"), []byte("acct0"), client.WatchOptions{After: m.last}) {
+			if must(m.T, err); len(batch.Changes) > 0 {
+				break
+			}
+		}
+		_, _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL), cmd.Wait() // it may have ended
+		m.undo(0, "Wrote")
+		back := 0
+		for item, err := range m.c.Iterate(m.Context(), []byte("acct/"), []byte("acct0")) {
+			if must(m.T, err); string(item.Value) == "14" && item.Version == 2 {
+				back++
+			}
+		}
+		if back != accounts {
+			m.Errorf("%d of %d accounts are as they were", back, accounts)
+		}
+	})
+}
+
+func TestImportKeepsSequenceNumbers(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	for range 3 {
+		s.ok("add", "acct/alice", "1")
+	}
+	file := filepath.Join(t.TempDir(), "accounts.jsonl")
+	must(t, os.WriteFile(file, []byte(s.ok("export", "--prefix", "acct/")), 0o600))
+	s.ok("del", "acct/alice")
+	s.ok("import", file)
+	s.mentions(`"sequence":3`, "export", "--prefix", "acct/")
+}

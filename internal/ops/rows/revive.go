@@ -1,0 +1,100 @@
+package rows
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/client"
+)
+
+// A Cause says why a lost value is not back.
+type Cause string
+
+const (
+	WrittenAgain Cause = "the key has had another value since"
+	DeletedAgain Cause = "it was put back before, and the key has been deleted since"
+	OlderIsBack  Cause = "an older value of the key was put back instead"
+	NotUpgraded  Cause = `a counter gets its sequence number back only after "seam upgrade"`
+)
+
+func (c Cause) Error() string { return string(c) }
+
+// A Loss is a value that somebody must decide about. Nothing shows whether a key's later value replaces it, or counts on from 0.
+type Loss struct {
+	Row
+	Cause Cause
+}
+
+// IsOwed reports whether the loss is a counter's, whose key has counted on without it.
+func (l Loss) IsOwed() bool { return l.Cause == WrittenAgain && isCounter(l.Value) }
+
+// RequestID names the write that makes up for the loss. It is the same in every run, and from every source.
+func (l Loss) RequestID() string { return fmt.Sprintf("lost-%d", l.Created) }
+
+// revivedAt is the time of creation that the row's key gets as it is put back. No other write can give it that,
+// since a delete must come between. So every later run knows that this very value is back, whatever has been added since.
+func (r Row) revivedAt() int64 { return r.Modified + 1 }
+
+// isIn reports whether an item has gone on from the row's value.
+func (r Row) isIn(item client.Item) bool {
+	return item.Created == r.Created || item.Created == r.revivedAt()
+}
+
+// revive puts a key back with its version.
+// It returns ErrConditionFailed if nothing is missing, and a Cause if the value is not back.
+func (f *Filler) revive(ctx context.Context, row Row) error {
+	undoes := row.DeletedAt != 0
+	before, err := f.Client.Get(ctx, row.Key)
+	switch {
+	case err != nil:
+		return err
+	case row.isIn(before.Item):
+		return client.ErrConditionFailed
+	case undoes && hasSequence(row.Item) && !f.canRevive():
+		return NotUpgraded
+	}
+	// The ID keeps a second run from bringing back what was rightly deleted after the first, such as a hold that has been voided.
+	var once []client.WriteOption
+	if undoes {
+		once = append(once, client.RequestID(fmt.Sprintf("undo-%d", row.DeletedAt)))
+	}
+	put := f.putOf(row, false)
+	found, err := f.Client.Mutate(ctx, row.Key, put, append(once, client.WithPrevious())...)
+	if errors.Is(err, client.ErrNoRoomForID) {
+		found, err = f.Client.Mutate(ctx, row.Key, put, client.WithPrevious())
+	}
+	switch {
+	case err == nil && found.Timestamp > before.Timestamp:
+		return nil
+	case err == nil && before.Found && before.Created == found.Timestamp: // an earlier run's, which could not set the time
+		return client.ErrConditionFailed
+	case err == nil:
+		return DeletedAgain
+	case !errors.Is(err, client.ErrConditionFailed) || row.isIn(found.Item):
+		return err
+	case undoes && found.Created <= row.Modified:
+		return OlderIsBack
+	case isCounter(row.Value) && isCounter(found.Value) && (undoes || found.Created > row.Modified && f.canRevive()):
+		return f.countOn(ctx, row, found.Item)
+	case undoes && !bytes.Equal(row.Value, found.Value):
+		return WrittenAgain
+	}
+	return err
+}
+
+// countOn has a counter that has begun again go on from its lost version, so that it numbers no line twice.
+func (f *Filler) countOn(ctx context.Context, lost Row, found client.Item) error {
+	if found.Version >= lost.Version {
+		return WrittenAgain
+	}
+	behind := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_LESS, Number: lost.Version}
+	exists := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_GREATER}
+	_, err := f.Client.Mutate(ctx, lost.Key, &seampb.Mutation{Kind: seampb.Mutation_TOUCH, LeastVersion: lost.Version, Conditions: []*seampb.Condition{exists, behind}})
+	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
+		return err
+	}
+	return WrittenAgain
+}
