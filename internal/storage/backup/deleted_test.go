@@ -21,7 +21,7 @@ func (c *madeUpCluster) lost(from, through int64) (lost []*seampb.Item) {
 		}
 		held = w
 	}
-	slices.Reverse(lost)
+	slices.SortStableFunc(lost, func(a, b *seampb.Item) int { return bytes.Compare(a.Key, b.Key) })
 	return lost
 }
 
