@@ -201,8 +201,8 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot load its certificate's files. It uses the last good ones, and could not restart."
-          action: Its log says why. Copy the certificate and its key together.
+          summary: "{{ $labels.instance }} cannot use its certificate's files as they are, or its revoked.crt is out of date. It uses the last good ones, and may not restart."
+          action: Its log says why. Copy the certificate and its key together, and the whole revoked.crt.
 
       - alert: SeamNodeSlow
         expr: seam_avoided > 0

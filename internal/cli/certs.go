@@ -177,7 +177,7 @@ func newRevoke(dir *string) *cobra.Command {
 		Short: "Stop trusting a certificate",
 		Long: `Add the certificates in FILE to revoked.crt, in the folder of their authority. Copy that
 to every node's --certs folder: within a few seconds each closes their connections, and
-takes no more.`,
+takes no more. The nodes remember a revocation for good.`,
 		Example: "  seam certs revoke certs/statements/client.crt",
 		Args:    usageArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {

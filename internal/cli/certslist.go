@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"time"
 
@@ -19,6 +20,7 @@ type listedCert struct {
 	Expires    string   `json:"expires"`
 	State      string   `json:"state"`
 	File       string   `json:"file"`
+	Cause      string   `json:"cause,omitempty"`
 }
 
 func newCertsList(dir *string) *cobra.Command {
@@ -27,7 +29,8 @@ func newCertsList(dir *string) *cobra.Command {
 		Short: "Show the certificates in a folder, with the first to expire first",
 		Long: `Show the certificates in the folder and in those directly inside it, with the first to
 expire first. An authority's folder also has those that it has issued to other places.
-Each is valid, expired, revoked, or untrusted if ca.crt does not vouch for it.`,
+Each is valid, expired, revoked, refused if its rights make no sense, or untrusted if
+ca.crt does not vouch for it.`,
 		Args: usageArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
@@ -38,7 +41,10 @@ Each is valid, expired, revoked, or untrusted if ca.crt does not vouch for it.`,
 		}
 		rows := make([]listedCert, len(all))
 		for i, c := range all {
-			rows[i] = listedCert{keys.Escape([]byte(c.Name)), cmp.Or(string(c.Role), "none"), []string{}, []string{}, c.Expiry.UTC().Format(time.RFC3339), c.State, c.File}
+			rows[i] = listedCert{keys.Escape([]byte(c.Name)), cmp.Or(string(c.Role), "none"), []string{}, []string{}, c.Expiry.UTC().Format(time.RFC3339), c.State, c.File, ""}
+			if c.Senseless != nil {
+				rows[i].Cause = c.Senseless.Error()
+			}
 			if c.Authority {
 				rows[i].Role = "authority"
 			}
@@ -56,7 +62,13 @@ Each is valid, expired, revoked, or untrusted if ca.crt does not vouch for it.`,
 		for _, r := range rows {
 			t.row(r.Name, r.Role, cmp.Or(strings.Join(r.Prefixes, " "), "-"), cmp.Or(strings.Join(r.AppendOnly, " "), "-"), r.Expires, r.State, r.File)
 		}
-		return cmp.Or(t.Flush(), unread)
+		err := t.Flush()
+		for _, r := range rows {
+			if r.Cause != "" {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", r.File, r.Cause)
+			}
+		}
+		return cmp.Or(err, unread)
 	}
 	return cmd
 }

@@ -50,9 +50,12 @@ func startSecured(t *testing.T) *secured { return startSecuredWith(t, nil) }
 
 func startSecuredWith(t *testing.T, change func(*settings.Settings)) *secured {
 	s := &secured{t: t, odd: t.TempDir()}
+	var makeOdd sync.Once
 	s.Cluster = testcluster.Start(t, testcluster.Config{Secure: true, Settings: change, Prepare: func(i int, cfg *node.Config) {
 		if s.dir, cfg.Logger = cfg.CertsDir, slog.New(slog.NewTextHandler(&s.log, nil)); i == 2 {
-			must(t, errors.Join(os.CopyFS(s.odd, os.DirFS(s.dir)), certs.Generate(s.odd, []string{cfg.Listen})))
+			makeOdd.Do(func() {
+				must(t, errors.Join(os.CopyFS(s.odd, os.DirFS(s.dir)), certs.Generate(s.odd, []string{cfg.Listen})))
+			})
 			cfg.CertsDir = s.odd
 		}
 	}})

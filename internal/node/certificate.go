@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// certificateEvery is how soon a revocation ends open connections.
+	// certificateEvery is how soon a revocation or an expiry ends open connections.
 	certificateEvery = 2 * time.Second
 	// firstWordEvery is how soon the first vote on the time ends the connections of a peer whose certificate had expired.
 	firstWordEvery = 50 * time.Millisecond
 	remindEvery    = time.Hour
 )
 
-// watchCertificate logs what will stop new connections, while the open ones still hide it.
+// watchCertificate ends the connections that are no longer trusted, and logs what will end others.
 func (n *Node) watchCertificate() {
 	loggedAt := map[string]time.Time{}
 	remind := func(level slog.Level, message string, args ...any) {
@@ -26,13 +26,18 @@ func (n *Node) watchCertificate() {
 		}
 	}
 	for running := true; running; running = sleep.For(n.ctx, certificateEvery) {
-		n.noteTime()
+		if !n.noteTime() {
+			n.certs.DropExpired()
+		}
 		expiry, err := n.certs.Check()
 		if err != nil {
 			remind(slog.LevelWarn, "cannot load the certificate's files, so the last good ones stay in use", "err", err)
 		}
+		if names := n.certs.PassedOver(); len(names) > 0 {
+			remind(slog.LevelWarn, "revoked.crt has authorities that count as their holders' chains, and are not revoked: take them out, or to revoke one, put it first", "names", names)
+		}
 		if time.Until(expiry) <= 0 {
-			remind(slog.LevelError, `the certificate has expired, and new connections fail: renew it with "seam certs"`, "expiry", expiry)
+			remind(slog.LevelError, `the certificate has expired, and connections fail: renew it with "seam certs"`, "expiry", expiry)
 		} else if time.Until(n.certs.Due()) <= 0 {
 			remind(slog.LevelWarn, `the certificate expires soon: renew it with "seam certs"`, "expiry", expiry)
 		}
@@ -106,6 +111,6 @@ func (s scrape) strangers(n *Node) {
 	s.flag("certificate_due", "Whether the node's certificate has under 30 days and under a quarter of its life left.", n.certs != nil && time.Until(n.certs.Due()) <= 0)
 	s.gauge("client_certificate_expiry_time_seconds", "When the first certificate expires among the callers of the last day, in Unix time; 0 if there were none.", float64(callerExpiry))
 	s.gauge("client_certificates_due", "Callers of the last day whose certificates have under 30 days and under a quarter of their life left.", float64(len(dueCallers(callers))))
-	s.flag("certificate_unreadable", "Whether the certificate's files cannot be loaded, so that older ones are in use.", err != nil)
+	s.flag("certificate_unreadable", "Whether the certificate's files cannot be loaded or used, or revoked.crt is out of date.", err != nil)
 	s.counter("strangers_evicted_total", "Connections that had shown no certificate, and were closed to make room.", n.port.Evicted()+n.web.Evicted())
 }

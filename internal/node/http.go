@@ -55,7 +55,7 @@ func (n *Node) serveHTTP() error {
 	}
 	listener := net.Listener(n.web)
 	if n.certs != nil {
-		listener = n.web.TLS(n.certs.Server(tls.VerifyClientCertIfGiven, "http/1.1"), n.http.ReadTimeout)
+		listener = n.web.TLS(n.certs.Server(tls.VerifyClientCertIfGiven, "http/1.1"), n.http.ReadTimeout, n.port.NoteFailedHandshake)
 	}
 	n.wg.Go(func() { n.http.Serve(listener) })
 	return nil

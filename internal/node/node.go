@@ -119,6 +119,7 @@ func Start(cfg Config) (*Node, error) {
 	n.wg.Go(n.keepHistory)
 	if n.certs != nil {
 		n.wg.Go(n.watchCertificate)
+		n.wg.Go(n.keepRevocations)
 	}
 	n.cfg.Logger.Info("node started", "store", n.StoreID(), "listen", n.ListenAddr(), "advertise", n.addr, "http", n.httpAddr, "version", cfg.Version)
 	return n, nil
@@ -126,7 +127,7 @@ func Start(cfg Config) (*Node, error) {
 
 func (n *Node) listen() (err error) {
 	if n.cfg.CertsDir != "" {
-		if n.certs, err = certs.Load(n.cfg.CertsDir, certs.Node); err != nil {
+		if n.certs, err = certs.LoadNode(n.cfg.CertsDir, n.keptRevocations()); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ The first fix held only the writes of keys, and not a node's. It went by the cal
 If it hears only one machine, whose clock is past a certificate's expiry, that certificate is shut out until a third is heard. An etcd connection made in doubt does without the inline path. No speed was measured.
 
 **The tests** are `TestNeitherPortAnswersACertificateThatAPeersClockCallsExpired`, `TestCallerInDoubtIsServedOnlyByANodeThatHasListenedInVain`, `TestCertificateExpiresWithItsAuthority`,
-`TestFirstWordOfTheTimeEndsConnectionsThatCameAfterTheirExpiry`, `TestCallerIsInDoubtUntilItsCertificateIsSurelyInDate` and `TestNodeTakesNoWriteUntilItHasHeardTheTime`.
+`TestWordOfTheTimeEndsTheConnectionsOfAnExpiredCertificate`, `TestCallerIsInDoubtUntilItsCertificateIsSurelyInDate` and `TestNodeTakesNoWriteUntilItHasHeardTheTime`.
 
 ## What no fix can close
 
@@ -40,7 +40,7 @@ In the first history the certificate is good, and the node must do these things 
 | serve everything, if its machine holds the whole cluster | It owes service, and there is no other clock. |
 | take a node's certificate as a peer | Only peers can tell it the time, so no cluster could form or restart otherwise. Such a peer's clock then has a vote, and if it is behind too, the two agree. |
 
-A revocation needs no clock, and closes all of these. This is an edge of the fault model, and [the guarantees](../../docs/guarantees.md#outside-the-fault-model) say so. Its expected failure demanded what no node can do, and was deleted.
+A revocation needs no clock, and closes all of these. This is an edge of the fault model, and [the guarantees](../../docs/guarantees.md#outside-the-fault-model) say so. Its expected failure is `TestExpiredCertificateIsRefusedByANodeThatHearsNoOtherClock`, though it demands what no node can do.
 
 ## A node that joins
 

@@ -1,7 +1,9 @@
 package certs
 
 import (
-	"crypto/tls"
+	"bytes"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"maps"
 	"slices"
 	"time"
@@ -18,7 +20,7 @@ const (
 func (s *Source) Due() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return dueFor(s.cert.Leaf.NotBefore, s.expiry)
+	return dueFor(s.cert.Leaf, s.expiry)
 }
 
 // A Caller is the holder of a certificate that has connected lately, and is not a node.
@@ -28,20 +30,20 @@ type Caller struct {
 	Expiry, Due time.Time
 }
 
-// dueFor leaves out of a certificate's life the day by which Seam backdates it. Another authority may not have.
-func dueFor(since, expiry time.Time) time.Time {
-	life := expiry.Sub(since)
-	if life > backdate {
+// dueFor leaves out of a certificate's life the day by which Seam has backdated it, if it says so.
+func dueFor(leaf *x509.Certificate, expiry time.Time) time.Time {
+	life := expiry.Sub(leaf.NotBefore)
+	if slices.ContainsFunc(leaf.Extensions, func(e pkix.Extension) bool { return bytes.Equal(e.Value, backdated.Value) }) {
 		life -= backdate
 	}
 	return expiry.Add(-min(renewWithin, life/4))
 }
 
 func (w *watcher) caller() (_ Caller, is bool) {
-	if w.expiry.IsZero() || RoleOf(&tls.ConnectionState{PeerCertificates: w.presented}) == Node {
+	if w.expiry.IsZero() || roleIn(w.presented[0]) == Node {
 		return Caller{}, false
 	}
-	return Caller{Name: w.presented[0].Subject.CommonName, Expiry: w.expiry, Due: dueFor(w.presented[0].NotBefore, w.expiry)}, true
+	return Caller{Name: w.presented[0].Subject.CommonName, Expiry: w.expiry, Due: dueFor(w.presented[0], w.expiry)}, true
 }
 
 // Callers returns one for each name, with the first to expire first. Of the certificates that share a name, it

@@ -340,7 +340,7 @@ func TestCertificateThatEitherClockCallsExpiredIsRefused(t *testing.T) {
 	}
 }
 
-func TestFirstWordOfTheTimeEndsConnectionsThatCameAfterTheirExpiry(t *testing.T) {
+func TestWordOfTheTimeEndsTheConnectionsOfAnExpiredCertificate(t *testing.T) {
 	dir, _ := generated(t)
 	caller, err := Load(dir, Client)
 	if err != nil {
@@ -348,7 +348,7 @@ func TestFirstWordOfTheTimeEndsConnectionsThatCameAfterTheirExpiry(t *testing.T)
 	}
 	leaf := caller.cert.Leaf
 	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}
-	for past, good := range map[time.Duration]bool{time.Second: true, 3 * time.Second: false} {
+	for past, good := range map[time.Duration]bool{-time.Second: true, time.Second: false, 3 * time.Second: false} {
 		node, err := Load(dir, Node)
 		if err != nil {
 			t.Fatal(err)
@@ -365,8 +365,23 @@ func TestFirstWordOfTheTimeEndsConnectionsThatCameAfterTheirExpiry(t *testing.T)
 			if time.Sleep(time.Hour); !node.timeFor(state.PeerCertificates, node.cert).After(leaf.NotAfter) {
 				t.Error("the word has lapsed for a client")
 			}
+			if node.DropExpired(); kept {
+				t.Error("a connection outlived its certificate on a node that has lost touch")
+			}
 		})
 	}
+}
+
+func TestMachinesClockAloneEndsNoConnection(t *testing.T) {
+	_, node := generated(t)
+	leaf := node.cert.Leaf
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(leaf.NotBefore) + time.Hour)
+		defer node.Watch(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}, func() { t.Error("it was dropped") })()
+		time.Sleep(time.Until(leaf.NotAfter) + time.Hour)
+		node.DropExpired()
+		node.NoteTime(leaf.NotAfter.Add(-time.Hour))
+	})
 }
 
 func TestLatestReplacedCertificateHasTheHighestNumber(t *testing.T) {

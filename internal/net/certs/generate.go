@@ -13,6 +13,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -46,6 +47,12 @@ const (
 	// DefaultTTL is how long a certificate lasts unless another time is asked for.
 	DefaultTTL = 5 * year
 )
+
+// backdated is a comment in each certificate that Seam makes, of the kind that openssl shows.
+var backdated = func() pkix.Extension {
+	text, _ := asn1.MarshalWithParams("Seam has backdated this certificate by a day", "ia5")
+	return pkix.Extension{Id: asn1.ObjectIdentifier{2, 16, 840, 1, 113730, 1, 13}, Value: text}
+}()
 
 // Generate writes a certificate for each role into dir, replacing any there. The
 // node's is valid for hosts and for loopback. It keeps the folder's authority if
@@ -203,7 +210,7 @@ func issue(dir, name string, template *x509.Certificate, ca *tls.Certificate) er
 	if ca != nil {
 		parent, signer = ca.Leaf, ca.PrivateKey
 	}
-	template.NotBefore = time.Now().Add(-backdate)
+	template.NotBefore, template.ExtraExtensions = time.Now().Add(-backdate), []pkix.Extension{backdated}
 	cert, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
 	if err != nil {
 		return fmt.Errorf("making the %s certificate: %w", name, err)

@@ -2,10 +2,14 @@ package certs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/hex"
+	"fmt"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -34,28 +38,79 @@ type Grant struct {
 
 // GrantOf reads the certificate that a server verified. Its role is "" if there was none.
 func GrantOf(state *tls.ConnectionState) Grant {
-	g := Grant{Role: RoleOf(state)}
-	if g.Role == "" {
-		return g
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return Grant{}
 	}
-	leaf := state.PeerCertificates[0]
-	g.Name = leaf.Subject.CommonName
+	g, _ := grantIn(state.PeerCertificates[0]) // with an error it allows nothing
+	return g
+}
+
+// grantIn refuses a certificate whose rights make no sense. A role or a limit that cannot be read, or kept, must not be taken for a wider one.
+func grantIn(leaf *x509.Certificate) (Grant, error) {
+	g := Grant{Role: roleIn(leaf), Name: leaf.Subject.CommonName}
+	if err := cmp.Or(checkUnits(leaf), g.readLimits(leaf)); err != nil {
+		return Grant{Name: g.Name}, fmt.Errorf("the certificate %q is refused, since %w", g.Name, err)
+	}
+	return g, nil
+}
+
+var roles = []Role{Reader, Client, Admin, Node}
+
+// roleIn returns the first role among the organizational units, or "".
+func roleIn(leaf *x509.Certificate) Role {
+	for _, unit := range leaf.Subject.OrganizationalUnit {
+		if slices.Contains(roles, Role(unit)) {
+			return Role(unit)
+		}
+	}
+	return ""
+}
+
+// checkUnits allows other units beside the role, such as a department, unless they look like another role.
+func checkUnits(leaf *x509.Certificate) error {
+	role, units := roleIn(leaf), leaf.Subject.OrganizationalUnit
+	if role == "" {
+		return fmt.Errorf("it names no role: its organizational units are %q, and one must be exactly reader, client, admin or node", units)
+	}
+	for _, unit := range units {
+		if like := Role(strings.ToLower(strings.TrimSpace(unit))); like != role && slices.Contains(roles, like) {
+			return fmt.Errorf("it names two roles, %q and %q", role, unit)
+		}
+	}
+	return nil
+}
+
+var (
+	// identitySchemes are those of the URIs by which authorities name a holder. Any other may be a misspelled limit.
+	identitySchemes = []string{"spiffe", "urn", "http", "https"}
+	looksLikeLimit  = regexp.MustCompile(`(?i)seam.?prefix.*:`).MatchString
+)
+
+func (g *Grant) readLimits(leaf *x509.Certificate) error {
+	const form = "a limit is a URI such as " + prefixScheme + ":6a2f or " + prefixScheme + ":" + appendOnlyMark + "6a2f, in hexadecimal"
+	for _, name := range slices.Concat(leaf.DNSNames, leaf.EmailAddresses, leaf.Subject.OrganizationalUnit) {
+		if looksLikeLimit(name) {
+			return fmt.Errorf("%q is not among its URIs: %s", name, form)
+		}
+	}
 	for _, uri := range leaf.URIs {
-		if uri.Scheme != prefixScheme {
+		if slices.Contains(identitySchemes, uri.Scheme) && !looksLikeLimit(uri.String()) {
 			continue
 		}
-		text, appendOnly := strings.CutPrefix(uri.Opaque, appendOnlyMark)
-		prefix, err := hex.DecodeString(text)
-		switch {
-		case err != nil || len(prefix) == 0, appendOnly && (g.Role == Admin || g.Role == Node):
-			return Grant{Name: g.Name} // a limit that cannot be read, or kept, must not be taken for none
+		text, isLimit := strings.CutPrefix(uri.String(), prefixScheme+":")
+		text, appendOnly := strings.CutPrefix(text, appendOnlyMark)
+		switch prefix, err := hex.DecodeString(text); {
+		case !isLimit || err != nil || len(prefix) == 0:
+			return fmt.Errorf("its URI %q cannot be read: %s", uri, form)
+		case g.Role == Admin || g.Role == Node:
+			return fmt.Errorf("the role %s cannot be limited to some keys", g.Role)
 		case appendOnly:
 			g.AppendOnly = append(g.AppendOnly, prefix)
 		default:
 			g.Prefixes = append(g.Prefixes, prefix)
 		}
 	}
-	return g
+	return nil
 }
 
 func prefixURIs(mark string, prefixes [][]byte) (uris []*url.URL) {

@@ -2,7 +2,6 @@ package certs
 
 import (
 	"cmp"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"io/fs"
@@ -21,17 +20,21 @@ type Listed struct {
 	File string
 	// Expiry is the certificate's, or its authority's if that comes first.
 	Expiry time.Time
-	// State is "valid", "expired", "revoked", or "untrusted" if the folder's authorities do not vouch for it.
+	// State is "valid", "expired", "revoked", "refused" for being Senseless, or "untrusted" if the folder's authorities do not vouch for it.
 	State string
+	// Senseless says why its rights make no sense, if they do not.
+	Senseless error
 }
 
 // List returns each certificate in a folder and in those directly inside it, once, with the first to expire first.
 // It returns what it can even with an error.
 func List(dir string) (all []Listed, _ error) {
-	t, err := trust{}.next(readFile(certPath(dir, authority)), readFile(certPath(dir, revoked)))
-	if t.roots == nil {
+	t, err := trust{}.trusting(readFile(certPath(dir, authority)))
+	if err != nil {
 		return nil, err
 	}
+	list, err := readList(readFile(certPath(dir, revoked)))
+	t, _ = t.revoking(list.entries, nil)
 	paths, unlisted := certFiles(dir, true)
 	// A holder's own file is the better one to name, and the list of revoked ones the worst.
 	rank := map[string]int{issuedDir: 1}
@@ -76,14 +79,16 @@ func (t *trust) describe(path string, chain []*x509.Certificate) Listed {
 	cert := chain[0]
 	l := Listed{Grant: Grant{Name: cert.Subject.CommonName}, Authority: cert.IsCA, File: path, Expiry: cert.NotAfter, State: "valid"}
 	if !cert.IsCA {
-		l.Grant = GrantOf(&tls.ConnectionState{PeerCertificates: chain})
+		l.Grant, l.Senseless = grantIn(cert)
 	}
 	expiry, err := t.goodUntil(chain, time.Now(), x509.ExtKeyUsageAny)
 	invalid, _ := errors.AsType[x509.CertificateInvalidError](err)
 	switch {
+	case err == nil && l.Senseless != nil:
+		l.State, l.Expiry = "refused", expiry
 	case err == nil:
 		l.Expiry = expiry
-	case errors.Is(err, errRevoked) || t.isRevoked(cert):
+	case errors.Is(err, errRevoked) || t.revoked.end(cert):
 		l.State = "revoked"
 	case invalid.Reason == x509.Expired && time.Now().After(invalid.Cert.NotAfter):
 		l.State, l.Expiry = "expired", invalid.Cert.NotAfter

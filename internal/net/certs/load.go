@@ -23,12 +23,17 @@ type Source struct {
 	// agreed is nil until NoteTime.
 	agreed atomic.Pointer[agreedTime]
 
-	mu       sync.Mutex
-	files    [4]pemFile // as they were last read
-	err      error      // what was wrong with them
-	cert     *tls.Certificate
-	trust    *trust
-	watchers map[*watcher]bool
+	mu    sync.Mutex
+	files [4]pemFile // as they were last read
+	err   error      // what was wrong with them
+	cert  *tls.Certificate
+	trust *trust
+	list  revokedList
+	// heldBack says why some of the list is not in force.
+	heldBack   error
+	sum        []byte
+	sumChanged chan struct{}
+	watchers   map[*watcher]bool
 	// lastOf has the last connection that each name opened.
 	lastOf map[string]*watcher
 	// expiry is the certificate's, or its authority's if that comes first.
@@ -40,8 +45,19 @@ type Source struct {
 }
 
 // Load reads the files of a role.
-func Load(dir string, role Role) (*Source, error) {
-	s := &Source{dir: dir, role: role, trust: new(trust), watchers: map[*watcher]bool{}, lastOf: map[string]*watcher{}}
+func Load(dir string, role Role) (*Source, error) { return load(dir, role, nil) }
+
+// LoadNode is Load for a node that has kept what Revocations returned before. What is damaged of that, it learns again.
+func LoadNode(dir string, kept []byte) (*Source, error) {
+	entries, _ := pemFile{data: string(kept)}.certificates()
+	return load(dir, Node, entries)
+}
+
+func load(dir string, role Role, kept revocations) (*Source, error) {
+	s := &Source{
+		dir: dir, role: role, trust: &trust{revoked: kept.and(nil)}, sumChanged: make(chan struct{}),
+		watchers: map[*watcher]bool{}, lastOf: map[string]*watcher{},
+	}
 	if err := s.reload(); err != nil {
 		return nil, fmt.Errorf("loading the %s certificate: %w", role, err)
 	}
@@ -51,29 +67,63 @@ func Load(dir string, role Role) (*Source, error) {
 func (s *Source) reload() error {
 	name := string(s.role)
 	files := [...]pemFile{readFile(certPath(s.dir, authority)), readFile(certPath(s.dir, revoked)), readFile(certPath(s.dir, name)), readFile(keyPath(s.dir, name))}
-	same := func(from, to int) bool {
+	unchanged := func(from, to int) bool {
 		return slices.EqualFunc(files[from:to], s.files[from:to], func(a, b pemFile) bool {
 			return a.path == b.path && a.data == b.data && fmt.Sprint(a.err) == fmt.Sprint(b.err)
 		})
 	}
-	if same(0, len(files)) {
+	if unchanged(0, len(files)) {
 		return s.err
 	}
-	t, errTrust := s.trust.next(files[0], files[1])
-	cert, errCert := keyPair(files[2], files[3])
+	t, errTrust := s.trust.trusting(files[0])
+	cert, errCert := s.usablePair(files[2], files[3], t)
 	if errCert == nil {
 		s.cert = cert
 	}
-	if s.trust = t; !same(0, 2) {
-		s.dropDistrusted()
+	list, errList := readList(files[1])
+	t, s.heldBack = t.revoking(list.entries, s.ownChain(s.cert, t))
+	if !unchanged(0, 2) || len(t.revoked) > len(s.trust.revoked) {
+		s.setTrust(t)
 	}
-	if s.files, s.err = files, cmp.Or(errTrust, errCert); s.cert != nil {
+	s.files, s.list, s.err = files, list, cmp.Or(errList, errTrust, errCert)
+	if s.cert != nil {
 		s.expiry = s.cert.Leaf.NotAfter
 		if issuer := issuerOf(s.cert.Leaf, t.authorities); issuer != nil && issuer.NotAfter.Before(s.expiry) {
 			s.expiry = issuer.NotAfter
 		}
 	}
 	return s.err
+}
+
+// usablePair refuses a certificate of its own that the nodes would, since only here can its holder be told why.
+func (s *Source) usablePair(certFile, keyFile pemFile, t *trust) (*tls.Certificate, error) {
+	cert, err := keyPair(certFile, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	switch g, err := grantIn(cert.Leaf); {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", certFile.path, err)
+	case s.role == Node && g.Role != Node:
+		return nil, fmt.Errorf("%s has the role %s, and not %s", certFile.path, g.Role, Node)
+	case slices.ContainsFunc(s.ownChain(cert, t), t.revoked.end):
+		return nil, fmt.Errorf("%s: %w, so install another", certFile.path, errRevoked)
+	}
+	return cert, nil
+}
+
+// ownChain returns a node's certificate with the authorities above it, and nil for another role's.
+func (s *Source) ownChain(cert *tls.Certificate, t *trust) []*x509.Certificate {
+	if s.role != Node || cert == nil {
+		return nil
+	}
+	chain, _ := x509.ParseCertificates(slices.Concat(cert.Certificate...)) // they were parsed as they were read
+	for _, ca := range t.authorities {
+		if slices.ContainsFunc(chain, func(c *x509.Certificate) bool { return c.CheckSignatureFrom(ca) == nil }) {
+			chain = append(chain, ca)
+		}
+	}
+	return chain
 }
 
 // issuerOf returns the authority that signed leaf and lasts longest, or nil.
@@ -92,6 +142,11 @@ func (s *Source) Check() (expiry time.Time, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err = s.reload()
+	if err == nil && s.heldBack != nil {
+		err = fmt.Errorf("%s: %w", s.list.path, s.heldBack)
+	} else if err == nil {
+		err = s.list.lacks(s.trust.revoked, slices.Concat(s.trust.authorities, s.ownChain(s.cert, s.trust), s.list.chains))
+	}
 	return s.expiry, err
 }
 
@@ -157,7 +212,7 @@ func (s *Source) Peer() *tls.Config {
 		GetClientCertificate: s.clientCertificate,
 		InsecureSkipVerify:   true, // replaced by VerifyConnection
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.HandshakeComplete { // expiry ends no connection
+			if state.HandshakeComplete { // only the cluster's time ends a connection, by Watch
 				return s.checkNotRevoked(state)
 			}
 			cert, t := s.current()
@@ -197,16 +252,10 @@ func ClientTLS(dir string, prefer ...Role) (*tls.Config, error) {
 	}, nil
 }
 
-// RoleOf returns the role of the certificate on a connection that a Source's configuration
-// accepted, or "" if there was none. A certificate that names no role is a client's.
+// RoleOf returns the role of the certificate on a connection that a Source's configuration accepted, or "" if there was none.
 func RoleOf(state *tls.ConnectionState) Role {
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return ""
 	}
-	for _, unit := range state.PeerCertificates[0].Subject.OrganizationalUnit {
-		if role := Role(unit); role == Node || role == Admin || role == Reader {
-			return role
-		}
-	}
-	return Client
+	return roleIn(state.PeerCertificates[0])
 }

@@ -1,13 +1,13 @@
 package certs
 
 import (
-	"cmp"
+	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 	"time"
 )
@@ -54,17 +54,23 @@ func Revoke(dir, path string) (names []string, _ error) {
 			continue // it is there as part of a chain
 		case sharesKey(authorities, cert):
 			return nil, fmt.Errorf("%s is the authority, and revoking it would shut everyone out: replace the authority instead", path)
-		case sharesKey(nodes, cert):
+		case slices.ContainsFunc(nodes, revocations{cert}.end):
 			return nil, fmt.Errorf(`%q is the certificate in %s, and revoking it would stop the nodes that share it: first make another with "seam certs", and install that`,
 				name, certPath(dir, string(Node)))
 		case issuerOf(cert, issuers) == nil:
 			return nil, fmt.Errorf("%q was not issued by the authority in %s: give its authority's folder as --dir", name, dir)
-		case !sharesKey(list, cert):
+		}
+		for !lists(list, cert) { // an authority takes two blocks if the first passes for the chain of the last holder
 			list = append(list, cert)
 		}
 		names = append(names, name)
 	}
 	return names, replaceFile(certPath(dir, revoked), encode(list), 0o644)
+}
+
+func lists(list []*x509.Certificate, cert *x509.Certificate) bool {
+	entries, _ := withoutChains(list)
+	return entries.end(cert)
 }
 
 // revokedIn returns what it can of a list even with an error. No file is no list, but an empty one is a copy that failed.
@@ -77,118 +83,122 @@ func revokedIn(f pemFile) ([]*x509.Certificate, error) {
 	return f.certificates()
 }
 
-// sharesKey goes by the key, since a holder can alter a signature and keep it valid.
+// withoutChains leaves out each authority that directly follows a certificate which it signed, as it does in its holder's file.
+func withoutChains(list []*x509.Certificate) (entries, chains revocations) {
+	for i, cert := range list {
+		if i > 0 && !sameKey(list[i-1], cert) && list[i-1].CheckSignatureFrom(cert) == nil {
+			chains = append(chains, cert)
+		} else {
+			entries = append(entries, cert)
+		}
+	}
+	return entries, chains
+}
+
+func sameKey(a, b *x509.Certificate) bool {
+	return bytes.Equal(a.RawSubjectPublicKeyInfo, b.RawSubjectPublicKeyInfo)
+}
+
 func sharesKey(list []*x509.Certificate, cert *x509.Certificate) bool {
-	return slices.ContainsFunc(list, func(c *x509.Certificate) bool {
-		return slices.Equal(c.RawSubjectPublicKeyInfo, cert.RawSubjectPublicKeyInfo)
+	return slices.ContainsFunc(list, func(c *x509.Certificate) bool { return sameKey(c, cert) })
+}
+
+// same leaves out the signatures, since a holder can alter one and keep it valid.
+func same(a, b *x509.Certificate) bool { return bytes.Equal(a.RawTBSCertificate, b.RawTBSCertificate) }
+
+// revocations end their own certificates and the earlier ones of the same keys, but no renewal that has kept its key.
+type revocations []*x509.Certificate
+
+func (r revocations) end(cert *x509.Certificate) bool {
+	return slices.ContainsFunc(r, func(entry *x509.Certificate) bool {
+		return sameKey(entry, cert) && (same(entry, cert) || cert.NotBefore.Before(entry.NotBefore))
 	})
 }
 
-// trust is whose certificates are accepted.
-type trust struct {
-	authorities []*x509.Certificate
-	roots       *x509.CertPool
-	revoked     []*x509.Certificate
+// and returns both together, in an order that depends on nothing else.
+func (r revocations) and(more revocations) revocations {
+	all := slices.Concat(r, more)
+	slices.SortStableFunc(all, func(a, b *x509.Certificate) int { return bytes.Compare(a.RawTBSCertificate, b.RawTBSCertificate) })
+	return slices.CompactFunc(all, same)
 }
 
-// next is the trust after new files. Revocations only grow, so that a list which is damaged, half copied, old or gone lets nobody back in.
-func (t trust) next(authorities, list pemFile) (*trust, error) {
-	trusted, errTrusted := authorities.certificates()
-	if errTrusted == nil {
-		t.authorities, t.roots = trusted, x509.NewCertPool()
-		for _, ca := range trusted {
-			t.roots.AddCert(ca)
-		}
+func (r revocations) sum() []byte {
+	h := sha256.New()
+	for _, entry := range r {
+		h.Write(entry.RawTBSCertificate)
 	}
-	listed, errList := revokedIn(list)
-	for _, cert := range t.revoked {
-		if sharesKey(listed, cert) {
-			continue
-		}
-		if listed = append(listed, cert); errList == nil && issuerOf(cert, t.authorities) != nil {
-			errList = fmt.Errorf("%s no longer has %q, which stays revoked only until a restart", list.path, cert.Subject.CommonName)
-		}
-	}
-	t.revoked = listed
-	return &t, cmp.Or(errList, errTrusted)
+	return h.Sum(nil)
 }
 
-// longestChain is how many certificates a peer may present.
-const longestChain = 8
-
-// verify checks a peer's chain as of a time.
-func (t *trust) verify(presented []*x509.Certificate, at time.Time, usage x509.ExtKeyUsage) error {
-	_, err := t.goodUntil(presented, at, usage)
-	return err
+// Revocations returns all that are in force, as Learn and LoadNode take them.
+func (s *Source) Revocations() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return encode(s.trust.revoked)
 }
 
-// goodUntil is verify, and returns when the certificate or an authority above it expires. An intermediate authority is
-// used only once it has been verified itself, so no signature is ever checked against a key that a stranger chose.
-func (t *trust) goodUntil(presented []*x509.Certificate, at time.Time, usage x509.ExtKeyUsage) (expiry time.Time, _ error) {
-	if len(presented) > longestChain {
-		return expiry, fmt.Errorf("a chain of %d certificates is too long", len(presented))
-	}
-	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{usage}}
-	for rest, before := slices.Clone(presented[1:]), 0; len(rest) != before; {
-		before = len(rest)
-		rest = slices.DeleteFunc(rest, func(cert *x509.Certificate) bool {
-			_, err := cert.Verify(options)
-			if err == nil {
-				options.Intermediates.AddCert(cert)
-			}
-			return err == nil
-		})
-	}
-	chains, err := presented[0].Verify(options)
-	if err == nil && slices.ContainsFunc(slices.Concat(chains...), t.isRevoked) {
-		return expiry, errRevoked
-	}
-	for _, chain := range chains {
-		if first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expiry) {
-			expiry = first.NotAfter
-		}
-	}
-	return expiry, err
+// RevocationSum is equal on two nodes if their revocations are. changed is closed once it is out of date.
+func (s *Source) RevocationSum() (sum []byte, changed <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sum, s.sumChanged
 }
 
-// An agreedTime is the cluster's, as of a reading of the machine's clocks.
-type agreedTime struct{ was, noted time.Time }
-
-// shutOutFor is how long the cluster's time counts against a node. A wrong one would keep out for good the peers who could correct it.
-const shutOutFor = time.Minute
-
-// NoteTime takes the time on which the cluster agrees. That can expire a certificate, but never prolongs one.
-// The first also judges again the handshakes that had only the machine's clock.
-func (s *Source) NoteTime(agreed time.Time) {
-	if s.agreed.Swap(&agreedTime{agreed, time.Now()}) != nil {
-		return
+// Learn adds another node's revocations, and has ended their connections when it returns.
+func (s *Source) Learn(theirs []byte) error {
+	if len(theirs) == 0 {
+		return nil
+	}
+	entries, err := pemFile{path: "a peer's list of revocations", data: string(theirs)}.certificates()
+	if err != nil {
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for w := range s.watchers {
-		if opened := agreed.Add(-time.Since(w.opened)); len(w.presented) > 0 && opened.After(w.expiry) {
-			delete(s.watchers, w)
-			w.drop()
-		}
+	if t, _ := s.trust.revoking(entries, s.ownChain(s.cert, s.trust)); len(t.revoked) > len(s.trust.revoked) {
+		s.setTrust(t)
 	}
+	return nil
 }
 
-// timeFor is when a peer's chain must be valid: the later of the machine's time and the cluster's. A clock that is earlier than our
-// own certificate is wrong, and must not shut the node out: it can then tell only that a chain had expired by the time that ours was made.
-func (s *Source) timeFor(presented []*x509.Certificate, own *tls.Certificate) time.Time {
-	times := []time.Time{time.Now()}
-	if times[0].Before(own.Leaf.NotBefore) {
-		times = append(times, own.Leaf.NotBefore, presented[0].NotBefore)
-	}
-	if agreed := s.agreed.Load(); agreed != nil {
-		if age := time.Since(agreed.noted); age < shutOutFor || RoleOf(&tls.ConnectionState{PeerCertificates: presented}) != Node {
-			times = append(times, agreed.was.Add(age))
+// PassedOver names the authorities that the list has only as part of a holder's chain.
+func (s *Source) PassedOver() (names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, cert := range s.list.chains {
+		if !s.trust.revoked.end(cert) && !slices.Contains(names, cert.Subject.CommonName) {
+			names = append(names, cert.Subject.CommonName)
 		}
 	}
-	return slices.MaxFunc(times, time.Time.Compare)
+	return names
 }
 
-func (t *trust) isRevoked(cert *x509.Certificate) bool { return sharesKey(t.revoked, cert) }
+// A revokedList is revoked.crt as it was last read.
+type revokedList struct {
+	path            string
+	entries, chains revocations
+}
+
+// readList returns what it can even with an error, but then no authority, since the holder before it may be what is lost.
+func readList(f pemFile) (revokedList, error) {
+	all, err := revokedIn(f)
+	l := revokedList{path: f.path}
+	l.entries, l.chains = withoutChains(all)
+	if err != nil {
+		l.entries = slices.DeleteFunc(l.entries, func(c *x509.Certificate) bool { return c.IsCA })
+	}
+	return l, err
+}
+
+// lacks returns an error for the first revocation that is not on the list, unless its certificate is of no use by now anyway.
+func (l revokedList) lacks(inForce revocations, issuers []*x509.Certificate) error {
+	for _, cert := range inForce {
+		if !l.entries.end(cert) && time.Now().Before(cert.NotAfter) && issuerOf(cert, issuers) != nil {
+			return fmt.Errorf("%s lacks %q, which stays revoked: copy the whole list there", l.path, cert.Subject.CommonName)
+		}
+	}
+	return nil
+}
 
 func (s *Source) checkNotRevoked(state tls.ConnectionState) error {
 	const together = 100 * time.Millisecond // a client's open connections share one reading of the files
@@ -198,60 +208,8 @@ func (s *Source) checkNotRevoked(state tls.ConnectionState) error {
 		_ = s.reload() // on failure the last good files stay
 		s.rechecked = time.Now()
 	}
-	if slices.ContainsFunc(state.PeerCertificates, s.trust.isRevoked) {
+	if slices.ContainsFunc(state.PeerCertificates, s.trust.revoked.end) {
 		return errRevoked
 	}
 	return nil
-}
-
-// A watcher is an open connection.
-type watcher struct {
-	presented []*x509.Certificate
-	since     time.Time
-	expiry    time.Time
-	opened    time.Time // by the machine's clocks
-	closed    time.Time
-	drop      func()
-}
-
-// Watch calls drop once an open connection's certificate is revoked, or its authority removed. Expiry
-// ends no connection. With no state, drop is called at any such change. It must not wait.
-func (s *Source) Watch(state *tls.ConnectionState, drop func()) (stop func()) {
-	w := &watcher{opened: time.Now(), drop: drop}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if state != nil {
-		if w.presented = state.PeerCertificates; len(w.presented) > 0 {
-			w.since = s.timeFor(w.presented, s.cert)
-			w.expiry, _ = s.trust.goodUntil(w.presented, w.since, x509.ExtKeyUsageAny)
-		}
-		// The files may have changed since the handshake.
-		if w.expiry.IsZero() {
-			drop()
-		} else {
-			s.lastOf[w.presented[0].Subject.CommonName] = w
-		}
-	}
-	s.watchers[w] = true
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.watchers, w)
-		w.closed, w.drop = time.Now(), nil // lastOf must not keep the connection
-	}
-}
-
-func (t *trust) keeps(w *watcher) bool {
-	return w.presented != nil && t.verify(w.presented, w.since, x509.ExtKeyUsageAny) == nil
-}
-
-// dropDistrusted follows a change of trust. The caller holds mu.
-func (s *Source) dropDistrusted() {
-	maps.DeleteFunc(s.lastOf, func(_ string, w *watcher) bool { return !s.trust.keeps(w) })
-	for w := range s.watchers {
-		if !s.trust.keeps(w) {
-			delete(s.watchers, w)
-			w.drop()
-		}
-	}
 }

@@ -35,7 +35,7 @@ func echo(t *testing.T, places int) (*Listener, *tls.Config) {
 	must(0, certs.Generate(dir, nil))
 	l := must(Listen("127.0.0.1:0"))
 	l.places = places
-	secure := l.TLS(must(certs.Load(dir, certs.Node)).Server(tls.VerifyClientCertIfGiven), time.Hour)
+	secure := l.TLS(must(certs.Load(dir, certs.Node)).Server(tls.VerifyClientCertIfGiven), time.Hour, func(net.Addr, error) {})
 	t.Cleanup(func() { l.Close() })
 	go func() {
 		for conn, err := secure.Accept(); err == nil; conn, err = secure.Accept() {

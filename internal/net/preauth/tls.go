@@ -12,13 +12,14 @@ import (
 // secured is a Listener whose connections have finished their handshakes.
 type secured struct {
 	*Listener
-	ready chan net.Conn
+	ready  chan net.Conn
+	failed func(net.Addr, error)
 }
 
 // TLS returns a listener of *tls.Conn, each of which had timeout for its handshake.
 // One without a certificate keeps its place. Closing either listener closes both.
-func (l *Listener) TLS(config *tls.Config, timeout time.Duration) net.Listener {
-	s := secured{l, make(chan net.Conn)}
+func (l *Listener) TLS(config *tls.Config, timeout time.Duration, failed func(from net.Addr, _ error)) net.Listener {
+	s := secured{l, make(chan net.Conn), failed}
 	go func() {
 		for {
 			conn, err := l.Accept()
@@ -38,6 +39,7 @@ func (l *Listener) TLS(config *tls.Config, timeout time.Duration) net.Listener {
 func (s secured) offer(c *Conn, config *tls.Config, timeout time.Duration) {
 	secure, err := c.Handshake(config, time.Now().Add(timeout))
 	if err != nil {
+		s.failed(c.RemoteAddr(), err)
 		c.Close()
 		return
 	}

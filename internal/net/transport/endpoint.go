@@ -126,6 +126,7 @@ func (e *Endpoint) hello(lane Lane) *Hello {
 	e.mu.RLock()
 	hello, gate := &Hello{Lane: lane, Cluster: e.cluster, Store: e.store, Addr: e.addr, Process: e.process}, e.gate
 	e.mu.RUnlock()
+	hello.RevocationSum = e.revocationSum(lane)
 	if gate != nil {
 		hello.Credentials = gate.Credentials()
 	}
@@ -155,11 +156,15 @@ func (e *Endpoint) accept(c *Conn) error {
 	if err != nil {
 		reply.Refusal = err.Error()
 	}
-	if err := errors.Join(err, writeHello(c, reply)); err != nil {
+	err = errors.Join(err, writeHello(c, reply))
+	if err == nil {
+		err = e.shareRevocations(c, reply, false)
+	}
+	if err != nil {
 		e.release(c)
 		return err
 	}
-	e.hold(c)
+	e.hold(c, reply)
 	if !e.spawn(func() { defer c.Close(); handler(c) }) {
 		return net.ErrClosed
 	}
@@ -167,14 +172,15 @@ func (e *Endpoint) accept(c *Conn) error {
 }
 
 // hold ends a connection's opening, and ties its life to the endpoint's.
-func (e *Endpoint) hold(c *Conn) {
+func (e *Endpoint) hold(c *Conn, own *Hello) {
 	c.raw.SetDeadline(time.Time{})
 	stop := context.AfterFunc(e.ctx, func() { c.raw.Close() })
 	unwatch := func() {}
 	if secure, ok := c.Conn.(*tls.Conn); ok {
 		unwatch = e.port.certs.Watch(new(secure.ConnectionState()), c.evict)
 	}
-	c.forget = func() { stop(); unwatch(); e.release(c) }
+	keep := e.renewForRevocations(c, own)
+	c.forget = func() { stop(); unwatch(); keep(); e.release(c) }
 }
 
 // Dial connects to a store at addr, or to whichever is there if store is 0.
@@ -197,7 +203,9 @@ func (e *Endpoint) dial(ctx context.Context, lane Lane, store uint64, addr strin
 		c.Conn = tls.Client(out, e.port.certs.Peer())
 	}
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
-	err = e.introduce(c, lane, store)
+	hello := e.hello(lane)
+	hello.To = store
+	err = e.introduce(c, hello)
 	if !keep() {
 		err = ctx.Err()
 	}
@@ -206,13 +214,11 @@ func (e *Endpoint) dial(ctx context.Context, lane Lane, store uint64, addr strin
 		e.release(c)
 		return nil, fmt.Errorf("dial %s: %w", addr, err)
 	}
-	e.hold(c)
+	e.hold(c, hello)
 	return c, nil
 }
 
-func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
-	hello := e.hello(lane)
-	hello.To = store
+func (e *Endpoint) introduce(c *Conn, hello *Hello) (err error) {
 	if err := writeHello(c, hello); err != nil {
 		return err
 	}
@@ -229,7 +235,10 @@ func (e *Endpoint) introduce(c *Conn, lane Lane, store uint64) (err error) {
 	if c.Peer.Refusal != "" {
 		return errors.New("refused: " + c.Peer.Refusal)
 	}
-	return e.admit(lane, c)
+	if err := e.admit(hello.Lane, c); err != nil {
+		return err
+	}
+	return e.shareRevocations(c, hello, true)
 }
 
 // Redial connects to a store at whichever address where gives for it. While no attempt has ended it

@@ -106,6 +106,9 @@ type Hello struct {
 	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// For the other side's Gate.
 	Credentials []byte `protobuf:"bytes,7,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// A digest of the certificates that the sender holds to be revoked. If both sides give one and those differ,
+	// the dialer and then the listener send their Revocations. That is never so in a greeting.
+	RevocationSum []byte `protobuf:"bytes,8,opt,name=revocation_sum,json=revocationSum,proto3" json:"revocation_sum,omitempty"`
 	// Drawn when the store starts. It tells two copies of a store apart.
 	Process       uint64 `protobuf:"fixed64,30,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -191,6 +194,13 @@ func (x *Hello) GetCredentials() []byte {
 	return nil
 }
 
+func (x *Hello) GetRevocationSum() []byte {
+	if x != nil {
+		return x.RevocationSum
+	}
+	return nil
+}
+
 func (x *Hello) GetProcess() uint64 {
 	if x != nil {
 		return x.Process
@@ -198,11 +208,57 @@ func (x *Hello) GetProcess() uint64 {
 	return 0
 }
 
+// Revocations are all that a node knows of.
+type Revocations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In PEM.
+	Certificates  []byte `protobuf:"bytes,1,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_internal_net_transport_hello_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_transport_hello_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_internal_net_transport_hello_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Revocations) GetCertificates() []byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
 var File_internal_net_transport_hello_proto protoreflect.FileDescriptor
 
 const file_internal_net_transport_hello_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/net/transport/hello.proto\x12\x11seam.transport.v1\"\xde\x01\n" +
+	"\"internal/net/transport/hello.proto\x12\x11seam.transport.v1\"\x85\x02\n" +
 	"\x05Hello\x12+\n" +
 	"\x04lane\x18\x01 \x01(\x0e2\x17.seam.transport.v1.LaneR\x04lane\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x14\n" +
@@ -210,8 +266,11 @@ const file_internal_net_transport_hello_proto_rawDesc = "" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12 \n" +
-	"\vcredentials\x18\a \x01(\fR\vcredentials\x12\x18\n" +
-	"\aprocess\x18\x1e \x01(\x06R\aprocess*f\n" +
+	"\vcredentials\x18\a \x01(\fR\vcredentials\x12%\n" +
+	"\x0erevocation_sum\x18\b \x01(\fR\rrevocationSum\x12\x18\n" +
+	"\aprocess\x18\x1e \x01(\x06R\aprocess\"1\n" +
+	"\vRevocations\x12\"\n" +
+	"\fcertificates\x18\x01 \x01(\fR\fcertificates*f\n" +
 	"\x04Lane\x12\f\n" +
 	"\bGREETING\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
@@ -235,10 +294,11 @@ func file_internal_net_transport_hello_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_transport_hello_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_transport_hello_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_net_transport_hello_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_net_transport_hello_proto_goTypes = []any{
-	(Lane)(0),     // 0: seam.transport.v1.Lane
-	(*Hello)(nil), // 1: seam.transport.v1.Hello
+	(Lane)(0),           // 0: seam.transport.v1.Lane
+	(*Hello)(nil),       // 1: seam.transport.v1.Hello
+	(*Revocations)(nil), // 2: seam.transport.v1.Revocations
 }
 var file_internal_net_transport_hello_proto_depIdxs = []int32{
 	0, // 0: seam.transport.v1.Hello.lane:type_name -> seam.transport.v1.Lane
@@ -260,7 +320,7 @@ func file_internal_net_transport_hello_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_transport_hello_proto_rawDesc), len(file_internal_net_transport_hello_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -120,6 +120,13 @@ func (p *Port) accept() {
 	}
 }
 
+// NoteFailedHandshake logs why a certificate was refused, which TLS cannot tell its holder.
+func (p *Port) NoteFailedHandshake(from net.Addr, err error) {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		p.refusals.Do(func() { p.log.Warn("refused a caller's certificate", "from", from, "err", err) })
+	}
+}
+
 // dispatch hands a new connection to the endpoint or to the clients' server.
 func (p *Port) dispatch(stranger *preauth.Conn) error {
 	out := stranger.Socket()
@@ -131,10 +138,8 @@ func (p *Port) dispatch(stranger *preauth.Conn) error {
 	var state *tls.ConnectionState
 	if p.certs != nil {
 		secure, err := stranger.Handshake(p.certs.Server(tls.RequireAndVerifyClientCert, "h2"), deadline)
-		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
-			p.refusals.Do(func() { p.log.Warn("refused a caller's certificate", "from", raw.RemoteAddr(), "err", err) })
-		}
 		if err != nil {
+			p.NoteFailedHandshake(raw.RemoteAddr(), err)
 			return err
 		}
 		conn, state = secure, new(secure.ConnectionState())

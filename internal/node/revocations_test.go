@@ -1,0 +1,93 @@
+package node_test
+
+import (
+	"context"
+	"crypto/tls"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/seamkv/seam/internal/net/certs"
+)
+
+// refuses reports whether a node turns a certificate away at the handshake.
+func (s *secured) refuses(node int, config *tls.Config) bool {
+	conn, err := tls.Dial("tcp", s.Endpoints()[node], config)
+	must(s.t, err)
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(time.Second))
+	_, err = conn.Read(make([]byte, 1)) // in TLS 1.3 the verdict follows the handshake
+	return err != nil && err.Error() == "remote error: tls: bad certificate"
+}
+
+// revokeAtOdd gives the list to the last node alone.
+func (s *secured) revokeAtOdd() *tls.Config {
+	holder, config := s.issue(certs.Client)
+	_, err := certs.Revoke(s.odd, filepath.Join(holder, "client.crt"))
+	must(s.t, err)
+	return config
+}
+
+func TestRevocationOutlastsARestartWithoutTheList(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	s.Kill(0)
+	s.Kill(1)
+	config := s.revokeAtOdd()
+	eventually(t, "the node to save the revocation", func() bool {
+		_, err := os.Stat(filepath.Join(s.Dir(2), "revocations.pem"))
+		return err == nil
+	})
+	s.Kill(2)
+	must(t, os.Remove(filepath.Join(s.odd, "revoked.crt")))
+	if s.Restart(2); !s.refuses(2, config) {
+		t.Error("the revoked certificate got in")
+	}
+}
+
+func TestRevocationReachesNodesThatLackTheList(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	config := s.revokeAtOdd()
+	eventually(t, "the running nodes to hear of it", func() bool { return s.refuses(0, config) && s.refuses(1, config) })
+
+	added := s.Add()
+	etcd := pb.NewKVClient(dial(t, s.Endpoints()[added], credentials.NewTLS(config)))
+	eventually(t, "a new node to hear of it", func() bool {
+		if _, err := etcd.Put(briefly(t), &pb.PutRequest{Key: []byte("k")}); err == nil {
+			t.Fatal("the new node took its write")
+		}
+		return s.refuses(added, config)
+	})
+}
+
+func TestOpenConnectionEndsWithItsCertificate(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	for ttl := 2 * time.Second; ttl < time.Minute; ttl *= 2 { // until it connects in time
+		holder := t.TempDir()
+		must(t, certs.IssueFor(ttl, s.dir, holder, certs.Grant{Role: certs.Client, Name: "alice"}))
+		config, err := certs.ClientTLS(holder)
+		must(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), ttl+30*time.Second)
+		defer cancel()
+		watch, err := pb.NewWatchClient(dial(t, s.Endpoints()[0], credentials.NewTLS(config))).Watch(ctx)
+		if err != nil || watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}) != nil {
+			continue
+		} else if _, err := watch.Recv(); err != nil {
+			continue
+		}
+		for err == nil {
+			_, err = watch.Recv()
+		}
+		if ctx.Err() != nil {
+			t.Error("the watch outlived its certificate")
+		}
+		return
+	}
+	t.Error("the certificate was never served")
+}
