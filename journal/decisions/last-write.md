@@ -1,6 +1,6 @@
 # The log's last write, with one sync
 
-At cluster version 4 a frame takes one sync, which also writes [a copy of it](../../internal/storage/raftlog/copy.go). That halves a sync's time, and takes about 1 ms off the median write.
+**Release 0.5 [went back to two syncs](two-syncs-again.md).** In release 0.4 a frame took one sync, which also wrote [a copy of it](../../internal/storage/raftlog/shelves.go). That halves a sync's time, and takes about 1 ms off the median write.
 **It doubles the bytes that the log writes.** No design was found that is as safe as two syncs, is as quick, and writes much less.
 
 ## The problem

@@ -16,6 +16,9 @@ var perNode = map[string]string{
 	"snapshot.max-staged-bytes": "it divides up one node's disk when that starts",
 }
 
+// retired says why a setting of an earlier release has no meaning now. Clusters and backups still hold those, so Parse passes over them.
+var retired = map[string]string{"log.copy-rate": "the Raft log writes no copies"}
+
 // PerNode reports whether only --set can change the setting.
 func (d Definition) PerNode() bool { return perNode[d.Name] != "" }
 
@@ -53,6 +56,8 @@ func Change(cluster, set, unset []string) ([]string, error) {
 		name, _, _ := cut(a)
 		if why := perNode[name]; why != "" {
 			return nil, fmt.Errorf("%s is not for the whole cluster, since %s: restart the node with --set", name, why)
+		} else if why := retired[name]; why != "" {
+			return nil, fmt.Errorf("%s is no longer a setting, since %s", name, why)
 		}
 		rest = slices.DeleteFunc(rest, func(old string) bool { return strings.HasPrefix(old, name+"=") })
 	}

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -34,5 +35,18 @@ func TestOwnSettingsOverrideTheClusters(t *testing.T) {
 		if want.given = own.given; own.Over(strings.Fields(c.cluster)) != want {
 			t.Errorf("%+v: got %+v", c, own.Over(strings.Fields(c.cluster)))
 		}
+	}
+}
+
+func TestRetiredSettingStopsNothingAndCannotBeSet(t *testing.T) {
+	const old = "log.copy-rate=1MiB"
+	if _, err := ParseOwn([]string{old}); err != nil {
+		t.Errorf("a node's own: %v", err)
+	}
+	if got, err := Change([]string{old}, []string{"replicas=5"}, nil); err != nil || !slices.Contains(got, "replicas=5") {
+		t.Errorf("beside the cluster's, a change gives %v and %v", got, err)
+	}
+	if _, err := Change(nil, []string{old}, nil); err == nil {
+		t.Error("it was set")
 	}
 }

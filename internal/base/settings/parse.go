@@ -32,7 +32,6 @@ func (s *Settings) Definitions() []Definition {
 		{"range.check-every", "the mean time between consistency checks of a range's replicas; it is longer if a node would read more than 16 MiB a second", duration{&s.RangeCheckEvery, time.Second}},
 		{"log.max-entries", "log entries kept for a lagging follower; one further behind gets a snapshot", count{&s.LogMaxEntries, 1}},
 		{"log.max-bytes", "disk space for all of a node's Raft logs", size{&s.LogMaxBytes, 8 << 10}},
-		{"log.copy-rate", "up to this many bytes a second, a node's Raft log writes a copy of each entry, which saves a second sync", size{&s.LogCopyRate, 0}},
 		{"history.keep", "how far back reads at a timestamp are served", duration{&s.HistoryKeep, time.Second}},
 		{"cursor.max-bytes", "a cursor ends once it keeps more history than this on one node; 0 is twice what that node's disk has free", size{&s.CursorMaxBytes, 0}},
 		{"request.keep", "how long a write's request ID is remembered", duration{&s.RequestKeep, time.Second}},
@@ -61,6 +60,8 @@ func Parse(assignments []string) (Settings, error) {
 		name, text, ok := cut(a)
 		if !ok {
 			return s, fmt.Errorf("setting %q has no value: write NAME=VALUE", a)
+		} else if retired[name] != "" {
+			continue
 		}
 		if err := s.Set(name, text); err != nil {
 			return s, err

@@ -16,7 +16,6 @@ type Settings struct {
 	RangeCheckEvery time.Duration // range.check-every
 	LogMaxEntries   int64         // log.max-entries
 	LogMaxBytes     int64         // log.max-bytes, for all of a store's logs
-	LogCopyRate     int64         // log.copy-rate, bytes a second
 	HistoryKeep     time.Duration // history.keep
 	CursorMaxBytes  int64         // cursor.max-bytes; 0 goes by the free space
 	RequestKeep     time.Duration // request.keep, for caller-supplied request IDs
@@ -54,7 +53,6 @@ func Default() Settings {
 		RangeCheckEvery: time.Hour,
 		LogMaxEntries:   250_000, // about as large as the snapshot of a full range
 		LogMaxBytes:     4 << 30,
-		LogCopyRate:     100 << 20,
 		HistoryKeep:     2 * time.Minute,
 		RequestKeep:     24 * time.Hour,
 		RequestMaxBytes: 256 << 20,

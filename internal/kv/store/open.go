@@ -111,8 +111,6 @@ func (s *opening) openFiles(cfg Config, random *rand.Rand) (err error) {
 		SegmentBytes: min(max(cfg.Settings.LogMaxBytes/16, 16<<10), 16<<20), Seed: random.Uint64(), Synced: s.logWriter.synced, CalledBack: s.logWriter.endWrites, Logger: s.env.Logger,
 		MaxBytes: cfg.Settings.LogMaxBytes, KeepFree: reserve, Stamp: s.stamp, Uncached: cfg.logUncached(),
 		Alone: s.env.VotesAlone, MarkPath: cfg.FS.PathJoin(cfg.Dir, markFile), Parity: s.disks.logParity, Mended: s.logMended, Counted: cfg.Counted,
-		CopyRate: func() int64 { return s.env.Settings().LogCopyRate },
-		MayCopy:  func() bool { return true },
 		Expected: func() bool { names, _ := cfg.FS.List(cfg.FS.PathJoin(cfg.Dir, StateFolder)); return len(names) > 0 },
 	})
 	// Staged snapshots and unfinished copies have no owners now (R13), and may hold the room that opening needs.

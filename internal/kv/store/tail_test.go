@@ -3,14 +3,10 @@ package store
 import (
 	"bytes"
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/seamkv/seam/internal/base/version"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 )
 
 const lastWrite = "the last payment"
@@ -63,36 +59,6 @@ func TestBadLastPageOfEveryLogLosesNoWrite(t *testing.T) {
 	}
 }
 
-// At version 4 the write has a copy, and no mark.
-func TestBadEndOfEveryLogWithCopiesLosesNoWrite(t *testing.T) {
-	c := bootstrapStepped(t)
-	for _, s := range c.stores {
-		s.env.Versions = storeenv.Versions{Newest: version.Four, Cluster: func() version.Version { return version.Four }}
-	}
-	c.replicate()
-	c.run(2 * time.Second)
-	c.ask(put("a", "the first of a segment is marked"))
-	_, disks := c.cutPowerAfterAWrite()
-	for i, disk := range disks {
-		worse := copyOf(t, disk, "store")
-		clear(fromLastWrite(disk)[:4096])
-		if err := c.tryToOpen(disk); err != nil || fromLastWrite(disk) == nil {
-			t.Errorf("store %d has lost the write: %v", i, err)
-		}
-		names, _ := worse.List("store/log")
-		for _, name := range names {
-			content, _ := worse.(*vfs.MemFS).UnsafeGetFileDataBuffer("store/log/" + name)
-			if at := bytes.Index(content, []byte(lastWrite)); at >= 0 {
-				clear(content[at:])
-				clear(content[4<<10 : 20<<10]) // both shelves
-			}
-		}
-		if err := c.tryToOpen(worse); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "copy") {
-			t.Errorf("without its copies, store %d gave %v", i, err)
-		}
-	}
-}
-
 func TestLastPageThatAPowerCutGarbledCondemnsNoStore(t *testing.T) {
 	c := newStepped(t)
 	_, disks := c.cutPowerAfterAWrite()
@@ -101,42 +67,5 @@ func TestLastPageThatAPowerCutGarbledCondemnsNoStore(t *testing.T) {
 	s := c.open(9, disks[1])
 	if c.stores = append(c.stores, s); s.Damaged() || fromLastWrite(disks[1]) == nil {
 		t.Error("the store is to be replaced, or has lost the write")
-	}
-}
-
-// A write that fails may leave nothing of a frame or its copy. Only the sync counter shows that nobody relied on it.
-func TestFailedWriteThatSpoilsAFrameAndItsCopyCostsNoStore(t *testing.T) {
-	c := bootstrapStepped(t)
-	for _, s := range c.stores {
-		s.env.Versions = storeenv.Versions{Newest: version.Four, Cluster: func() version.Version { return version.Four }}
-	}
-	c.replicate()
-	c.run(2 * time.Second)
-	c.ask(put("a", "the first of a segment is marked"))
-	_, disks := c.cutPowerAfterAWrite()
-	for i, disk := range disks {
-		synced := c.stores[i].env.Log.Sequence()
-		names, _ := disk.List("store/log")
-		for _, name := range names {
-			if content, _ := disk.(*vfs.MemFS).UnsafeGetFileDataBuffer("store/log/" + name); bytes.Contains(content, []byte(lastWrite)) {
-				clear(content[4<<10+(synced+1)%2*(8<<10):][:8<<10]) // the next frame's shelf
-			}
-		}
-		for _, count := range []uint64{0, synced - 1, synced + 1, synced} {
-			cfg := c.gossip.config(9, network(nil))
-			cfg.FS, cfg.Runtime, cfg.Counted = disk, &steppedStore{c: &stepped{}}, func(uint64) uint64 { return count }
-			proof := Prove(disk, "store", cfg.Counted)
-			s, err := Open(cfg)
-			if err == nil {
-				err = s.Close()
-			}
-			want := ErrCorrupt
-			if count == synced {
-				want = nil
-			}
-			if !errors.Is(err, want) || !errors.Is(proof, want) {
-				t.Errorf("store %d, with %d syncs counted of %d, gave %v, and its proof %v", i, count, synced, err, proof)
-			}
-		}
 	}
 }

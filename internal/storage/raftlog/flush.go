@@ -104,9 +104,8 @@ func (l *Log) flushOnce() error {
 		l.enqueueLocked(appendUvarints(buf[:0], kindStamp, stamp.Store, stamp.Step))
 	}
 	var s *segment
-	var copied bool
 	if len(l.queued.bytes) > 0 {
-		s, copied = l.closeFrameLocked()
+		s = l.closeFrameLocked()
 	}
 	l.queued, l.flushing = l.flushing, l.queued
 	f := l.flushing
@@ -119,11 +118,9 @@ func (l *Log) flushOnce() error {
 		l.mark.tail.add(s.number, unpadded)
 		offset := s.offset(f.position)
 		f.bytes = padToPage(f.bytes, offset)
-		var err error
-		if copied {
-			err = s.writeTwice(f.bytes, offset, l.copier.lay(s, unpadded, sequence, &l.mark.tail), sequence)
-		} else if err = s.write(f.bytes, offset); err == nil {
-			err = l.vouch(sequence)
+		err := s.write(f.bytes, offset)
+		if err == nil {
+			err = l.writeMark(sequence)
 		}
 		if err != nil {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
@@ -150,24 +147,16 @@ func (l *Log) flushOnce() error {
 	return nil
 }
 
-// closeFrameLocked ends the queued frame. It returns the frame's segment, and whether a copy will do in place of a mark.
-func (l *Log) closeFrameLocked() (s *segment, copied bool) {
+// closeFrameLocked ends the queued frame, and returns its segment.
+func (l *Log) closeFrameLocked() *segment {
 	if l.mark.file != nil {
 		l.enqueueLocked(markedFiller)
 	}
-	s = l.segmentFor(l.queued)
-	alone := l.opts.Alone != nil && l.opts.Alone()
-	announce := s.cleared && !s.grown && !alone && !l.copier.resting.Load()
-	if announce {
-		copy(l.queued.bytes[len(l.queued.bytes)-len(copiedFiller):], copiedFiller)
-	} else if alone {
+	s := l.segmentFor(l.queued)
+	if l.opts.Alone != nil && l.opts.Alone() {
 		l.fillPageLocked(s)
 	}
-	copied = announce && l.copier.announced == s && copyBytes(len(l.queued.bytes)) <= s.shelfBytes()
-	if l.copier.announced = nil; announce {
-		l.copier.announced = s
-	}
-	return s, copied
+	return s
 }
 
 // padToPage extends b with zeros to the end of its last page. Writing only a
@@ -185,8 +174,8 @@ func (l *Log) segmentFor(f frame) *segment {
 	s := l.segments[len(l.segments)-1]
 	used, n := s.offset(f.position), int64(len(f.bytes))
 	full := used+n > s.size && s.nearlyFull(f.position)
-	if len(l.spares) > 0 && (full || l.retire || !s.cleared && l.spares[0].cleared) {
-		s, used = l.spares[0], l.spares[0].base()
+	if len(l.spares) > 0 && (full || l.retire) {
+		s, used = l.spares[0], 0
 		s.start, s.grown = f.position, false
 		l.segments = append(l.segments, s)
 		l.spares = slices.Delete(l.spares, 0, 1)

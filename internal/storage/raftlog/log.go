@@ -67,12 +67,7 @@ type Options struct {
 	MarkPath string
 	// Counted, if it is set, returns the last sequence that Synced was given for a store since the machine started, or 0.
 	Counted func(store uint64) uint64
-	// MayCopy, if it is set, reports whether new files may have format 7, in which a frame takes one sync (copy.go).
-	// Once it has said so, it is not asked again.
-	MayCopy func() bool
-	// CopyRate, if it is set, is the most that may have been written between two calls of Maintain, lately, for frames to get copies.
-	CopyRate func() int64
-	Logger   *slog.Logger
+	Logger  *slog.Logger
 	// Parity, if it is set, follows the segments, and makes up for one bad page in each (mend.go).
 	// Mended is told of each such page, which is written anew, and whether the next frame would have been
 	// written to it too. Open needs both or neither.
@@ -128,12 +123,10 @@ type Log struct {
 	flushMu sync.Mutex
 	failure error
 	mark    mark
-	copier  copier
 
 	maintainMu sync.Mutex
 	nextNumber uint64
 	demand     demand
-	shelves    []byte // scratch
 }
 
 func newLog(fs vfs.FS, dir string, opts Options) *Log {
@@ -242,11 +235,7 @@ func (l *Log) Maintain() error {
 	l.maintainMu.Lock()
 	defer l.maintainMu.Unlock()
 	l.demand.observe(l.end.Load())
-	l.copier.resting.Store(l.opts.CopyRate != nil && l.demand.peak >= l.opts.CopyRate())
 	l.noteNeed()
-	if err := l.trail(); err != nil {
-		return err
-	}
 	freed, err := l.compact()
 	if err != nil {
 		return fmt.Errorf("compacting raft log: %w", err)

@@ -18,8 +18,6 @@ import (
 // followed by a second one, to a file of its own, before any callback runs. That is the mark. It has
 // the log's sequence, which shows a loss, and the parity of the last segment, which makes up for one page.
 //
-// A frame that has a copy needs none (copy.go), and the mark then trails by up to one call of Maintain.
-//
 // The file has two marks, which are written in turn, so a write that fails spoils only one that
 // nothing has relied on. Its pages are their two heads, and then their two parities. A head is:
 //
@@ -149,33 +147,17 @@ func (l *Log) openMark() (err error) {
 func (l *Log) Adopt() error {
 	l.flushMu.Lock()
 	defer l.flushMu.Unlock()
-	if err := l.vouch(l.Sequence()); err != nil {
+	var err error
+	if l.mark.sequence+1 < l.Sequence() { // if a mark is destroyed, the other must be of the frame just before
+		err = l.writeMark(l.Sequence() - 1)
+	}
+	if err == nil {
+		err = l.writeMark(l.Sequence())
+	}
+	if err != nil {
 		return fmt.Errorf("marking raft log: %w", err)
 	}
 	return nil
-}
-
-// trail marks the frames that have only had copies. That shows an old log which is put back beside the file of marks.
-func (l *Log) trail() error {
-	l.flushMu.Lock()
-	defer l.flushMu.Unlock()
-	if l.failure != nil || l.copier.announced == nil {
-		return nil
-	}
-	if err := l.writeMark(l.Sequence()); err != nil {
-		l.failure = fmt.Errorf("marking raft log: %w", err)
-	}
-	return l.failure
-}
-
-// vouch marks a frame that nothing else shows to be durable. If that mark is destroyed, the other must be of the frame just before.
-func (l *Log) vouch(sequence uint64) error {
-	if l.mark.sequence+1 < sequence {
-		if err := l.writeMark(sequence - 1); err != nil {
-			return err
-		}
-	}
-	return l.writeMark(sequence)
 }
 
 // writeMark durably records that the frame with a sequence, which ends the tail, is durable.

@@ -104,8 +104,8 @@ type model struct {
 	sawReuse         bool
 	// alone has most frames marked.
 	alone bool
-	// copying has most frames copied, and cut is the disk as a power cut left it just before a sync.
-	copying       bool
+	// cutting has power cuts just before a sync, and cut is the disk as one left it.
+	cutting       bool
 	cut           *vfs.MemFS
 	afterCut      world
 	sequenceAtCut uint64
@@ -123,8 +123,8 @@ func (m *model) open() {
 	if options.MarkPath = modelMark; m.alone {
 		options.Alone = func() bool { return m.rnd.IntN(4) > 0 }
 	}
-	if m.copying {
-		options.SegmentBytes, options.MayCopy = leastShelved, func() bool { return true }
+	if m.cutting {
+		options.SegmentBytes = 64 << 10
 	}
 	var err error
 	if m.log, err = Open(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.hook)), modelDir, options); err != nil {
@@ -143,7 +143,7 @@ func (m *model) hook(op errorfs.Op) error {
 	if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 		m.recovered(m.crash())
 	}
-	if m.copying && m.background && m.cut == nil && op.Kind == errorfs.OpFileSyncData && m.rnd.IntN(20) == 0 {
+	if m.cutting && m.background && m.cut == nil && op.Kind == errorfs.OpFileSyncData && m.rnd.IntN(20) == 0 {
 		m.cut = m.crash()
 		m.afterCut = m.recovered(m.cut.CrashClone(vfs.CrashCloneCfg{}))
 		m.sequenceAtCut = m.sequence
@@ -337,7 +337,7 @@ func (m *model) step() {
 		if err := m.memory.differs(m.log); err != nil {
 			m.t.Fatalf("in memory: %v", err)
 		}
-	case n < 59 && m.copying:
+	case n < 59 && m.cutting:
 		if cut := m.cut; cut != nil {
 			m.cut, m.sequence = nil, m.sequenceAtCut
 			m.restart(cut, m.afterCut)
@@ -372,15 +372,15 @@ var seeds = flag.Uint64("seeds", 8, "how many random histories to test")
 
 func TestCrashAtEveryFileOperation(t *testing.T) { crashAtEveryFileOperation(t, *seeds, false) }
 
-func TestCrashAtEveryFileOperationWithCopies(t *testing.T) {
+func TestCrashAtEveryFileOperationAndBeforeSyncs(t *testing.T) {
 	crashAtEveryFileOperation(t, *seeds/4, true)
 }
 
-func crashAtEveryFileOperation(t *testing.T, seeds uint64, copying bool) {
+func crashAtEveryFileOperation(t *testing.T, seeds uint64, cutting bool) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1, alone: seed%8 >= 6, copying: copying}
+			m := &model{t: t, rnd: rand.New(rand.NewPCG(seed, 0)), term: 1, alone: seed%8 >= 6, cutting: cutting}
 			disk := vfs.NewCrashableMem()
 			must(t, disk.MkdirAll(lendingDir, 0o755))
 			m.syncDir(disk, "")

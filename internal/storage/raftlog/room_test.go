@@ -63,9 +63,9 @@ func TestFilesStayWithinMaxBytes(t *testing.T) {
 	checkFilesStayWithin(t, 4<<20, Options{})
 }
 
-func TestFilesWithShelvesStayWithinMaxBytes(t *testing.T) {
+func TestFilesOfAMarkedLogStayWithinMaxBytes(t *testing.T) {
 	for _, limit := range []int64{1 << 20, 4 << 20} {
-		checkFilesStayWithin(t, limit, Options{MarkPath: "mark", MayCopy: func() bool { return true }})
+		checkFilesStayWithin(t, limit, Options{MarkPath: "mark"})
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 )
 
 // segment is one file. It holds the stream from start to the next segment's
-// start, after any shelves (copy.go), and then zeros or frames from the file's earlier use.
+// start, after any shelves (shelves.go), and then zeros or frames from the file's earlier use.
 type segment struct {
 	number uint64
 	file   vfs.File
@@ -32,8 +32,6 @@ type segment struct {
 	start uint64
 	size  int64
 	grown bool
-	// cleared is set if its shelves were readied since Open. Any others may hold part of a frame that was given up.
-	cleared bool
 	// cold is set once a read has missed the kernel's cache. Later ones ask first, which is a second system call.
 	cold atomic.Bool
 	// parity changes under Log.flushMu.

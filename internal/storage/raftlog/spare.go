@@ -147,7 +147,7 @@ func (l *Log) recycle(segments []*segment) (err error) {
 	}
 	for _, s := range segments {
 		old := s.number
-		s.number, s.cleared = l.numberFor(s.size), false
+		s.number = l.takeNumber()
 		s.cold.Store(false)
 		err = errors.Join(err, l.fs.Rename(l.segmentPath(old), l.segmentPath(s.number)))
 	}
@@ -155,7 +155,7 @@ func (l *Log) recycle(segments []*segment) (err error) {
 }
 
 func (l *Log) addSpare(size int64) error {
-	s := &segment{number: l.numberFor(size), size: size}
+	s := &segment{number: l.takeNumber(), size: size}
 	var err error
 	if s.file, err = l.fs.OpenReadWrite(l.segmentPath(s.number), writeCategory); err != nil {
 		return err
@@ -187,9 +187,6 @@ func (s *segment) fill() error {
 func (l *Log) offer(err error, segments ...*segment) error {
 	if err == nil {
 		err = l.dir.Sync()
-	}
-	for i := 0; err == nil && i < len(segments); i++ {
-		err = segments[i].clearShelves(&l.shelves)
 	}
 	if err != nil {
 		for _, s := range segments {

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -349,7 +348,7 @@ func (r *run) damageFiles(n *local.Node, pattern string) error {
 	paths, err := filepath.Glob(filepath.Join(n.Dir, "store", pattern))
 	for _, path := range paths {
 		if data, _ := os.ReadFile(path); len(data) > 8<<10 {
-			data[firstFrame(path, data)+5000] ^= 1
+			data[5000] ^= 1
 			err = errors.Join(err, os.WriteFile(path, data, 0))
 		}
 	}
@@ -363,15 +362,6 @@ func (r *run) damageFiles(n *local.Node, pattern string) error {
 	whole, err := r.timed(r.rebuilt)
 	r.measure("damage to %s was found after %v, and the store was rebuilt in %v more", pattern, found, whole)
 	return err
-}
-
-// firstFrame is 0 but in a log's file of format 7, which begins with shelves. Nothing needs those once their frames are synced.
-func firstFrame(path string, data []byte) int {
-	const numberBytes, versionAt = 8, 32
-	if at := bytes.Index(data[numberBytes:], data[:numberBytes]); filepath.Ext(path) == ".log" && data[versionAt] == 7 && at >= 0 && numberBytes+at+5000 < len(data) {
-		return numberBytes + at
-	}
-	return 0
 }
 
 // damageSnapshots wipes a node, and for a time garbles some bytes on their way to it.

@@ -122,7 +122,7 @@ func withCopy(without guard) design {
 	}
 }
 
-// shelved is what Seam does (raftlog/copy.go). Only the copy has stamps, and it ends in a page of parity.
+// shelved is what release 0.4 did (raftlog/shelves.go). Only the copy has stamps, and it ends in a page of parity.
 func shelved(without guard) design {
 	return design{
 		extra: func(framePages int) int { return framePages + 1 },

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
-	"math/bits"
 	"slices"
-	"sync/atomic"
 )
 
-// A frame needs no mark if the same sync writes a copy of it (R21, journal/decisions/last-write.md). A segment
+// Release 0.4 left a frame unmarked if the same sync wrote a copy of it (journal/decisions/last-write.md). This file reads such logs. A segment
 // of format 7 begins with a page that names the format and two shelves, which take the copies in turn.
 // Its frames follow, and are as in format 6. Its number gives the size of the shelves, so no damage can hide that.
 //
@@ -26,12 +24,9 @@ import (
 const (
 	shelvedVersion = 7
 
-	sectorBytes  = 512
-	labelAt      = sectorBytes - 24
-	leastShelf   = 2 * pageBytes
-	largestShelf = 512 << 10 // what gathers during a slow sync should fit, or it would take three more
-	// leastShelved is the smallest file that has shelves, and shelvesInFile how many would fill a larger one.
-	leastShelved, shelvesInFile = 64 << 10, 32
+	sectorBytes = 512
+	labelAt     = sectorBytes - 24
+	leastShelf  = 2 * pageBytes
 
 	// A segment has shelves only if its number has shelvedBit. The low bits are then the size of each.
 	shelvedBit, sizeBits = 1 << 63, 3
@@ -42,14 +37,11 @@ var copiedFiller = []byte{kindFiller, 'c'}
 
 var inverter = bytes.Repeat([]byte{0xff}, labelAt)
 
-// numberFor returns the number of a new spare. Once one has had room for shelves in its number, all later ones have.
-func (l *Log) numberFor(size int64) uint64 {
+// takeNumber returns that of a new spare, which has no shelves.
+func (l *Log) takeNumber() uint64 {
 	number := l.nextNumber
-	if number >= shelvedBit || l.opts.MayCopy != nil && l.opts.MayCopy() {
-		number = shelvedBit | (number>>sizeBits+1)<<sizeBits
-		if min(size, l.opts.SegmentBytes) >= leastShelved && l.opts.MarkPath != "" {
-			number |= uint64(bits.Len64(uint64(min(max(size/shelvesInFile, leastShelf), largestShelf) / leastShelf)))
-		}
+	if number >= shelvedBit {
+		number = (number>>sizeBits + 1) << sizeBits
 	}
 	l.nextNumber = number + 1
 	return number
@@ -87,70 +79,6 @@ type label struct {
 
 func (s *segment) sectorSum(sector []byte, offset int64) uint32 {
 	return checksum(sector[:sectorBytes-4]) ^ uint32((s.number*0x9e3779b97f4a7c15+uint64(offset))*0x9e3779b97f4a7c15>>32)
-}
-
-// label finishes the sectors that are to be written at an offset.
-func (s *segment) label(sectors []byte, offset int64, l label) {
-	for sector := range slices.Chunk(sectors, sectorBytes) {
-		binary.LittleEndian.PutUint64(sector[labelAt:], l.sequence)
-		binary.LittleEndian.PutUint64(sector[labelAt+8:], uint64(l.offset))
-		binary.LittleEndian.PutUint32(sector[labelAt+16:], uint32(l.length))
-		binary.LittleEndian.PutUint32(sector[labelAt+20:], s.sectorSum(sector, offset))
-		offset += sectorBytes
-	}
-}
-
-// clearShelves readies a spare, whose name must be durable: under its last name these were frames.
-func (s *segment) clearShelves(scratch *[]byte) error {
-	if s.base() == 0 {
-		return nil
-	}
-	front := append((*scratch)[:0], make([]byte, s.base())...)
-	*scratch = front
-	header{version: shelvedVersion}.put(front, s.number)
-	s.label(front[pageBytes:], pageBytes, label{})
-	for at := int64(0); at < s.base(); at += fillBytes {
-		if err := s.write(front[at:min(at+fillBytes, s.base())], at); err != nil {
-			return err
-		}
-	}
-	s.cleared = true
-	return nil
-}
-
-// A copier has the room in which copies are made.
-type copier struct {
-	// announced is the segment of the last frame, if that ends in copiedFiller and was written since Open.
-	announced *segment
-	sectors   []byte
-	// resting is set while copies would take too much of the disk's bandwidth.
-	resting atomic.Bool
-}
-
-// lay returns what to write to a shelf. The frame must end the tail.
-func (c *copier) lay(s *segment, frame []byte, sequence uint64, t *tail) []byte {
-	size := int(copyBytes(len(frame)))
-	c.sectors = slices.Grow(c.sectors[:0], size)[:size]
-	column, at := t.size%pageBytes, 0
-	for _, part := range [...][]byte{frame, t.parity[column:], t.parity[:column]} {
-		for len(part) > 0 {
-			n := subtle.XORBytes(c.sectors[at:], part, inverter[at%sectorBytes:])
-			if part, at = part[n:], at+n; at%sectorBytes == labelAt {
-				at += sectorBytes - labelAt
-			}
-		}
-	}
-	clear(c.sectors[at:])
-	s.label(c.sectors, s.shelfFor(sequence), label{sequence, t.size - len(frame), len(frame)})
-	return c.sectors
-}
-
-// writeTwice writes the frame first, so that a process which is killed leaves nothing to rebuild.
-func (s *segment) writeTwice(frame []byte, offset int64, sectors []byte, sequence uint64) error {
-	if _, err := s.file.WriteAt(frame, offset); err != nil {
-		return err
-	}
-	return s.write(sectors, s.shelfFor(sequence))
 }
 
 // A shelf is what was found on one.

@@ -2,46 +2,36 @@ package raftlog
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
-	"syscall"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/seamkv/seam/internal/storage/logparity"
 )
 
-const copyingSegmentBytes = 512 << 10 // shelves of four pages
-
-// copying is a log as a store has it at cluster version 4, on a disk that counts its syncs.
-type copying struct {
+// opened is a log as a store has it.
+type opened struct {
 	*Log
 	t       testing.TB
 	disk    *vfs.MemFS
-	syncs   int
 	damaged []error
-	// fail, if it is set, decides each operation's fate.
-	fail func(errorfs.Op) error
 }
 
-func openCopying(t testing.TB, disk *vfs.MemFS) (*copying, error) {
-	c := &copying{t: t, disk: disk}
+func openAsStore(t testing.TB, disk *vfs.MemFS) (*opened, error) {
+	c := &opened{t: t, disk: disk}
 	var err error
-	c.Log, err = Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData {
-			c.syncs++
-		}
-		if c.fail != nil {
-			return c.fail(op)
-		}
-		return nil
-	})), "log", Options{
-		MarkPath: "mark", SegmentBytes: copyingSegmentBytes, MayCopy: func() bool { return true }, Parity: logparity.NewFolder(disk, "parity"),
+	c.Log, err = Open(disk, "log", Options{
+		MarkPath: "mark", SegmentBytes: 512 << 10, Parity: logparity.NewFolder(disk, "parity"),
 		Mended: func(damage error, atEnd bool) {
 			if !atEnd {
 				c.damaged = append(c.damaged, damage)
@@ -62,25 +52,29 @@ const (
 	unshelved = 12000
 )
 
-func newCopying(t testing.TB, history ...int) *copying {
-	c, err := openCopying(t, vfs.NewMem())
-	must(t, err)
-	b := c.NewBatch()
-	b.SetMeta(c.Range(1), Meta{Term: 1})
-	c.Write(b, nil)
-	must(t, errors.Join(c.Flush(), c.Maintain()))
-	for _, size := range history {
-		switch size {
-		case upkeep:
-			must(t, c.Maintain())
-		case restart:
-			c, err = openCopying(t, c.disk)
-			must(t, err)
-		default:
-			add(t, c.Log, 1, size)
-		}
+var savedImages = sync.OnceValues(func() (images map[string]image, _ error) {
+	packed, err := os.ReadFile("testdata/shelved.gob.zst")
+	if err != nil {
+		return nil, err
 	}
-	return c
+	plain, err := zstd.DecodeTo(nil, packed)
+	if err != nil {
+		return nil, err
+	}
+	err = gob.NewDecoder(bytes.NewReader(plain)).Decode(&images)
+	return images, err
+})
+
+// saved returns what release 0.4 left after a history, and a log that has opened a copy of that.
+func saved(t testing.TB, history ...int) (image, *opened) {
+	images, err := savedImages()
+	must(t, err)
+	im := images[fmt.Sprint(history)].clone()
+	c, err := openAsStore(t, im.disk(t))
+	if must(t, err); len(c.segments) < 2 || c.segments[1].base() == 0 {
+		t.Fatalf("no log with shelves was saved after %v", history)
+	}
+	return im, c
 }
 
 // An image has the marks, and the segments that hold frames. No record of parity has been saved.
@@ -88,22 +82,6 @@ type image map[string][]byte
 
 // keptBytes of a segment are more than any history fills.
 const keptBytes = 80 << 10
-
-func (c *copying) image() image {
-	im, names := image{}, []string{"mark"}
-	for _, s := range c.segments {
-		names = append(names, c.segmentPath(s.number))
-	}
-	for i, name := range names {
-		b, err := c.disk.UnsafeGetFileDataBuffer(name)
-		must(c.t, err)
-		if i == 1 { // the log was made with this one, and has left it
-			b = b[:pageBytes]
-		}
-		im[name] = bytes.Clone(b[:min(len(b), keptBytes)])
-	}
-	return im
-}
 
 func (im image) clone() image {
 	other := maps.Clone(im)
@@ -133,7 +111,7 @@ func (im image) entries(t testing.TB) (count int, damaged bool) {
 	_, _, proof := Prove(disk, "log", "mark", logparity.NewFolder(disk, "parity"), nil)
 	for try := range 2 {
 		n := refused
-		c, err := openCopying(t, disk)
+		c, err := openAsStore(t, disk)
 		if !errors.Is(err, ErrCorrupt) {
 			must(t, err)
 			must(t, verify(c.Range(1)))
@@ -165,45 +143,14 @@ func (im image) pages() (pages []page) {
 
 func garble(page []byte, how int) { copy(page, bytes.Repeat([]byte{byte(how % 2 * 0xa5)}, pageBytes)) }
 
-func TestCopiedFrameTakesOneSync(t *testing.T) {
-	c := newCopying(t)
-	for i, step := range []struct{ size, syncs int }{{100, 2}, {100, 1}, {9000, 1}, {unshelved, 3}, {unshelved, 2}, {100, 1}} {
-		before := c.syncs
-		if add(t, c.Log, 1, step.size); c.syncs-before != step.syncs {
-			t.Errorf("frame %d took %d syncs", i, c.syncs-before)
-		}
-	}
-	c.opts.Alone = func() bool { return true }
-	add(t, c.Log, 1, 100)
-	if c.mark.sequence != c.Sequence() {
-		t.Error("a log that votes alone has left a frame unmarked")
-	}
-}
-
-func TestBusyLogMakesNoCopiesUntilItIsCalm(t *testing.T) {
-	c := newCopying(t, 100, 9000)
-	c.opts.CopyRate = func() int64 { return 5000 }
-	var marked []bool
-	for range 12 {
-		must(t, c.Maintain())
-		add(t, c.Log, 1, 100)
-		marked = append(marked, c.mark.sequence == c.Sequence())
-	}
-	if !marked[0] || marked[11] {
-		t.Errorf("the frames were marked: %v", marked)
-	}
-}
-
 // Each page of the frame and of its copy is New, Old, a Mixture of both, or Garbled.
 func TestEveryStateOfACopiedWrite(t *testing.T) {
 	for _, history := range [][]int{{100, 100}, {100, 100, 100, 5000}, {100, 9000, upkeep, 3000, 100}, {100, unshelved, 3000}} {
 		t.Run(fmt.Sprint(history), func(t *testing.T) {
 			t.Parallel()
-			last := len(history) - 1
-			c := newCopying(t, history[:last]...)
-			before, had := c.image(), int(c.Range(1).LastIndex())
-			add(t, c.Log, 1, history[last])
-			after := c.image()
+			before, c := saved(t, history[:len(history)-1]...)
+			after, _ := saved(t, history...)
+			had := int(c.Range(1).LastIndex())
 			pages := slices.DeleteFunc(after.pages(), func(p page) bool { return bytes.Equal(p.in(before), p.in(after)) })
 			onShelf := slices.IndexFunc(pages, func(p page) bool { return int64(p.offset) >= c.segments[1].base() })
 			for code := range 1 << (2 * len(pages)) {
@@ -254,8 +201,8 @@ func TestOneBadPageBesideCopiesIsMendedAndNoMoreHideALoss(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(history), func(t *testing.T) {
 			t.Parallel()
-			c := newCopying(t, history...)
-			whole, want := c.image(), int(c.Range(1).LastIndex())
+			whole, c := saved(t, history...)
+			want := int(c.Range(1).LastIndex())
 			pages := slices.DeleteFunc(whole.pages(), func(p page) bool {
 				return p.file == c.segmentPath(c.segments[0].number) || p.file != "mark" && len(bytes.Trim(p.in(whole), "\x00")) == 0
 			})
@@ -283,16 +230,15 @@ func TestOneBadPageBesideCopiesIsMendedAndNoMoreHideALoss(t *testing.T) {
 
 // The frame is whole and its copy is torn. The next process finds the frame, and may acknowledge it.
 func TestAdoptedFrameWithATornCopyIsMarked(t *testing.T) {
-	c := newCopying(t, 100, 100, 100, 5000)
-	before, s := c.image(), c.segments[1]
+	before, c := saved(t, 100, 100, 100, 5000)
+	torn, _ := saved(t, 100, 100, 100, 5000, 9000)
+	s := c.segments[1]
 	path, at := c.segmentPath(s.number), s.offset(c.end.Load())
-	add(t, c.Log, 1, 9000)
-	torn := c.image()
 	copy(torn[path], before[path][:s.base()])
-	c, err := openCopying(t, torn.disk(t))
+	c, err := openAsStore(t, torn.disk(t))
 	must(t, err)
 	for head := range markPages {
-		im := c.image()
+		im := c.whole()
 		clear(im["mark"][head*pageBytes:][:pageBytes])
 		clear(im[path][at:])
 		if count, _ := im.entries(t); count != refused {
@@ -301,41 +247,28 @@ func TestAdoptedFrameWithATornCopyIsMarked(t *testing.T) {
 	}
 }
 
-// Two frames with one sequence would leave no old sector on their shelf.
-func TestShelfOfATornCopyIsNotUsedAgain(t *testing.T) {
-	c := newCopying(t, 100, 100, restart)
-	s := c.segments[1]
-	before := c.image()[c.segmentPath(s.number)][:s.base()]
-	for range 3 {
-		add(t, c.Log, 1, 100)
-	}
-	if !bytes.HasPrefix(c.image()[c.segmentPath(s.number)], before) {
-		t.Error("a shelf has been written to")
-	}
-}
-
 // The disk loses both writes of a frame, and of the next only the frame.
 func TestLaterCopyShowsALoss(t *testing.T) {
-	c := newCopying(t, 100, 100)
-	im, s := c.image(), c.segments[1]
-	add(t, c.Log, 1, 9000)
-	add(t, c.Log, 1, 100)
+	im, _ := saved(t, 100, 100)
+	later, c := saved(t, 100, 100, 9000, 100)
+	s := c.segments[1]
 	path, at := c.segmentPath(s.number), s.shelfFor(c.Sequence())
-	copy(im[path][at:], c.image()[path][at:][:s.shelfBytes()])
+	copy(im[path][at:], later[path][at:][:s.shelfBytes()])
 	if count, _ := im.entries(t); count != refused {
 		t.Errorf("it has %d entries", count)
 	}
 }
 
 func TestStrayOldSectorsProveNoTear(t *testing.T) {
-	c, other := newCopying(t, 100, 100, 9000), newCopying(t, upkeep, restart, upkeep, 100, 100)
+	whole, c := saved(t, 100, 100, 9000)
+	another, other := saved(t, upkeep, restart, upkeep, 100, 100)
 	s := c.segments[1]
 	path, shelf := c.segmentPath(s.number), s.shelfFor(c.Sequence())
 	for name, stray := range map[string][]byte{
-		"the other shelf's": c.image()[path][s.shelfFor(c.Sequence()+1):],
-		"another file's":    other.image()[other.segmentPath(other.segments[1].number)][shelf:],
+		"the other shelf's": whole[path][s.shelfFor(c.Sequence()+1):],
+		"another file's":    another[other.segmentPath(other.segments[1].number)][shelf:],
 	} {
-		im := c.image()
+		im := whole.clone()
 		copy(im[path][shelf:], stray[:s.shelfBytes()])
 		clear(im[path][s.base()+pageBytes:])
 		if count, _ := im.entries(t); count != refused {
@@ -345,96 +278,90 @@ func TestStrayOldSectorsProveNoTear(t *testing.T) {
 }
 
 func TestMarkFollowsCopiedFramesAndShowsAnOldLog(t *testing.T) {
-	c := newCopying(t, 100, 100)
-	old := c.image()
-	add(t, c.Log, 1, 9000)
-	must(t, c.Maintain())
-	old["mark"] = c.image()["mark"]
+	old, _ := saved(t, 100, 100)
+	later, _ := saved(t, 100, 100, 9000, upkeep)
+	old["mark"] = later["mark"]
 	if count, _ := old.entries(t); count != refused {
 		t.Errorf("it has %d entries", count)
 	}
 }
 
-func TestFailedCopyAcknowledgesNothing(t *testing.T) {
-	for failing := range 3 { // the frame, its copy, and their sync
-		c, ops := newCopying(t, 100, 100), 0
-		c.fail = func(errorfs.Op) error {
-			if ops++; ops == failing+1 {
-				return syscall.EIO
-			}
-			return nil
-		}
-		for range 2 {
-			b := c.NewBatch()
-			b.SetCommit(c.Range(1), c.Range(1).Meta().Commit+1)
-			c.Write(b, func() { t.Error("a write was acknowledged") })
-			if err := c.Flush(); !errors.Is(err, syscall.EIO) {
-				t.Errorf("operation %d failed, and Flush returned %v", failing, err)
-			}
-		}
-		if count, _ := c.image().entries(t); count != 2 {
-			t.Errorf("operation %d failed, and it has %d entries", failing, count)
-		}
-	}
-}
-
-func TestFailedTrailingMarkIsFinal(t *testing.T) {
-	c := newCopying(t, 100, 100)
-	c.fail = func(op errorfs.Op) error {
-		if op.Path == "mark" {
-			return syscall.EIO
-		}
-		return nil
-	}
-	if c.Maintain() == nil || c.Flush() == nil {
-		t.Error("the log goes on")
-	}
-}
-
-func TestNoFileHasShelvesUntilThatIsAllowed(t *testing.T) {
-	disk, allowed := vfs.NewMem(), false
-	l, err := Open(disk, "log", Options{MarkPath: "mark", SegmentBytes: leastShelved, MayCopy: func() bool { return allowed }})
-	must(t, err)
-	for round := range 60 {
-		allowed = round >= 30
-		add(t, l, 1, 3000)
-		must(t, l.Maintain())
-		if shelved := l.nextNumber >= shelvedBit; shelved && !allowed || round == 59 && !shelved {
-			t.Fatalf("in round %d the next segment is %x", round, l.nextNumber)
-		}
-	}
-	found, err := ReadStretches(disk, "log")
-	must(t, err)
-	read := 0
-	must(t, found[0][0].Each(1, func(index uint64, e []byte) bool {
-		if bytes.Equal(e, entry(1, index, 3000)) {
-			read++
-		}
-		return true
-	}))
-	if l = open(t, disk, "log", 0); read != 60 || l.Range(1).LastIndex() != 60 {
-		t.Errorf("a salvage reads %d entries, and Open %d", read, l.Range(1).LastIndex())
-	}
-	must(t, verify(l.Range(1)))
-}
-
 // An earlier release looks for a frame at the start of the file, and a later one may have another version there.
 func TestShelvedSegmentNamesItsFormat(t *testing.T) {
-	c := newCopying(t, 100)
-	im, number := c.image(), c.segments[1].number
+	im, c := saved(t, 100)
+	number := c.segments[1].number
 	if h, ok := parseHeader(im[c.segmentPath(number)], number); !ok || h.version != 7 {
 		t.Errorf("it begins with %+v", h)
 	}
 	header{version: 8}.put(im[c.segmentPath(number)], number)
-	if _, err := openCopying(t, im.disk(t)); !errors.Is(err, ErrOtherFormat) {
+	if _, err := openAsStore(t, im.disk(t)); !errors.Is(err, ErrOtherFormat) {
 		t.Errorf("Open returned %v", err)
+	}
+}
+
+// A write that fails may leave nothing of a frame or its copy. Only the sync counter shows that nobody relied on it.
+func TestOnlyAnExactCountProvesThatACopyFailed(t *testing.T) {
+	im, c := saved(t, 100, 100)
+	s, synced := c.segments[1], c.Sequence()
+	clear(im[c.segmentPath(s.number)][s.shelfFor(synced+1):][:s.shelfBytes()])
+	for count, want := range map[uint64]error{0: ErrCorrupt, synced - 1: ErrCorrupt, synced + 1: ErrCorrupt, synced: nil} {
+		if _, _, err := Prove(im.disk(t), "log", "mark", nil, func(uint64) uint64 { return count }); !errors.Is(err, want) {
+			t.Errorf("with %d syncs counted of %d, the proof gives %v", count, synced, err)
+		}
+	}
+}
+
+// The log begins as release 0.4 left it. Whatever a power cut makes of the pages of a frame, it opens with all that came before.
+func TestNoTornFrameCostsTheLog(t *testing.T) {
+	_, c := saved(t, 100, 100)
+	for round := range 40 {
+		size, had := 100+round*1500%9000, int(c.Range(1).LastIndex())
+		must(t, c.Maintain())
+		before := c.whole()
+		add(t, c.Log, 1, size)
+		torn := c.whole()
+		torn["mark"] = before["mark"]
+		s := c.segments[len(c.segments)-1]
+		path, end := c.segmentPath(s.number), int(s.offset(c.end.Load()))
+		if changed := !bytes.Equal(torn[path][:s.base()], before[path][:s.base()]); changed || round == 39 && s.base() > 0 {
+			t.Fatalf("in round %d the log still uses shelves", round)
+		}
+		copy(torn[path][end-size:], bytes.Repeat([]byte{0xa5}, int(pageEnd(int64(end)))-end+size))
+		if count, _ := torn.entries(t); count != had {
+			t.Fatalf("in round %d it has %d entries of %d", round, count, had)
+		}
+	}
+}
+
+// whole is an image with every byte of the marks, the segments and the spares.
+func (c *opened) whole() image {
+	im, names := image{}, []string{"mark"}
+	for _, s := range slices.Concat(c.segments, c.spares) {
+		names = append(names, c.segmentPath(s.number))
+	}
+	for _, name := range names {
+		b, err := c.disk.UnsafeGetFileDataBuffer(name)
+		must(c.t, err)
+		im[name] = bytes.Clone(b)
+	}
+	return im
+}
+
+// relabel makes sound sectors of those at an offset.
+func relabel(s *segment, sectors []byte, offset int64, l label) {
+	for sector := range slices.Chunk(sectors, sectorBytes) {
+		binary.LittleEndian.PutUint64(sector[labelAt:], l.sequence)
+		binary.LittleEndian.PutUint64(sector[labelAt+8:], uint64(l.offset))
+		binary.LittleEndian.PutUint32(sector[labelAt+16:], uint32(l.length))
+		binary.LittleEndian.PutUint32(sector[labelAt+20:], s.sectorSum(sector, offset))
+		offset += sectorBytes
 	}
 }
 
 // FuzzShelves writes over a segment, with sound labels or without, and cuts it short.
 func FuzzShelves(f *testing.F) {
-	c := newCopying(f, 100, 3000, upkeep, 100, 5000)
-	whole, s := c.image(), c.segments[1]
+	whole, c := saved(f, 100, 3000, upkeep, 100, 5000)
+	s := c.segments[1]
 	f.Add(uint16(8), []byte("noise"), uint64(0), 0, uint32(0), uint32(keptBytes))
 	f.Add(uint16(40), []byte{}, uint64(5), 1<<62, uint32(100), uint32(40000))
 	f.Fuzz(func(t *testing.T, sector uint16, data []byte, sequence uint64, offset int, length, size uint32) {
@@ -442,10 +369,10 @@ func FuzzShelves(f *testing.F) {
 		at := int(sector) * sectorBytes % keptBytes
 		n := copy(im[path][at:], data)
 		if sequence > 0 {
-			s.label(im[path][at:][:(n/sectorBytes)*sectorBytes], int64(at), label{sequence, offset, int(length)})
+			relabel(s, im[path][at:][:(n/sectorBytes)*sectorBytes], int64(at), label{sequence, offset, int(length)})
 		}
 		im[path] = im[path][:min(size, keptBytes)]
-		if c, err := openCopying(t, im.disk(t)); err == nil {
+		if c, err := openAsStore(t, im.disk(t)); err == nil {
 			if must(t, verify(c.Range(1))); c.Range(1).LastIndex() < 2 || sequence == 0 && c.Range(1).LastIndex() != 4 {
 				t.Errorf("it has %d entries", c.Range(1).LastIndex())
 			}
@@ -457,9 +384,9 @@ func FuzzShelves(f *testing.F) {
 
 func TestSalvageReadsTheShelves(t *testing.T) {
 	sizes := []int{100, 3000, 9000, 5000, 9000}
-	c := newCopying(t, sizes...)
+	whole, c := saved(t, sizes...)
 	s := c.segments[1]
-	whole, end := c.image(), s.offset(c.end.Load())
+	end := s.offset(c.end.Load())
 	salvaged := func(im image) (read int) {
 		found, err := ReadStretches(im.disk(t), "log")
 		must(t, err)
