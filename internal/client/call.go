@@ -271,7 +271,7 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	if resp.GetChanged() && k.insists {
 		resp, err = nil, ErrProvisional
 	}
-	k.c.clock.reach(resp.GetTimestamp())
+	k.c.clock.reach(max(resp.GetTimestamp(), resp.GetRequest().GetTimestamp()))
 	k.c.pending.Add(-1)
 	if step := k.step; step != nil {
 		k.countAt(nil)

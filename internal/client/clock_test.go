@@ -37,6 +37,13 @@ func TestNowCoversTimestampsThatWereGiven(t *testing.T) {
 		if put, err := c.Put(testContext(t), []byte("k"), nil); err != nil || c.Now() < put.Timestamp {
 			t.Fatalf("Now is %d after a write at %d: %v", c.Now(), put.Timestamp, err)
 		}
+		later := ahead + int64(time.Hour)
+		f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+			return &seampb.Response{Timestamp: ahead, Request: &seampb.RequestStatus{State: seampb.RequestStatus_APPLIED, Timestamp: later}}
+		})
+		if status, err := c.RequestStatus(testContext(t), []byte("k"), RequestID("id")); err != nil || c.Now() < later {
+			t.Fatalf("Now is %d after the status %+v: %v", c.Now(), status, err)
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,8 +48,11 @@ type clock struct {
 	// wallLead is the wall clock less the monotonic one, as last seen.
 	wallLead     int64
 	doubtedUntil time.Duration
-	// wokeAt is when the wall clock was last seen to have jumped forwards, as it does after a suspend that stops the monotonic one.
-	wokeAt time.Duration
+	// lag is how far the last vote was behind the wall clock. Words that have waited on their way look like a greater lag,
+	// so that is believed only from those asked for since askedFrom. lagGrew is set until they have come.
+	lag       int64
+	lagGrew   bool
+	askedFrom time.Duration
 	// settled is set once another machine's wall clock has agreed with this one, until this one jumps.
 	settled   bool
 	witnesses witnesses
@@ -67,7 +71,7 @@ type reading struct {
 	// The true time may be later by dispute, if clocks disagree and none can be outvoted,
 	// and by delay, if the words were long on their way.
 	dispute, delay int64
-	// Another store's clock may be later by spread, if the wall clocks do not bound it.
+	// Another store's clock may be later by spread, if the wall clocks do not bound it, or it is not heard.
 	spread int64
 	// alone is set if the store's own word was the only one. vouched is as in a tally.
 	alone, vouched bool
@@ -118,12 +122,14 @@ func passed(from, to time.Duration) time.Duration {
 func (c *clock) ownWord(store uint64) word {
 	mono, wall := c.source.Mono(), c.source.Wall()
 	r, lead := c.last.Load(), wall-int64(mono)
-	if c.kept += int64(passed(c.keptAt, mono)); r.at == 0 {
+	c.kept += int64(passed(c.keptAt, mono))
+	if r.at == 0 {
 		c.kept = wall // it has no time so far to go by
 	} else if apart(lead, c.wallLead) > jump {
-		if c.doubtedUntil, c.settled = mono+doubtLasts, false; lead > c.wallLead {
-			c.wokeAt = mono
-		}
+		c.doubtedUntil, c.settled = mono+doubtLasts, false
+	}
+	if mono-c.keptAt > stoppedAfter || lead-c.wallLead > jump { // it was paused, or suspended with its monotonic clock
+		c.askedFrom = mono
 	}
 	c.keptAt, c.wallLead = mono, lead
 	if c.machine == 0 && c.site != nil {
@@ -135,7 +141,20 @@ func (c *clock) ownWord(store uint64) word {
 	}
 }
 
-// vote runs under Table.mu. It reports whether there were words enough.
+// believe reports whether a vote may stand, given its lag and when its oldest word was asked for, and notes the lag if so.
+func (c *clock) believe(lag int64, askedAt, now time.Duration) bool {
+	grew := lag > c.lag+tolerance
+	if grew && !c.lagGrew {
+		c.askedFrom = now
+	}
+	c.lagGrew = grew && askedAt < c.askedFrom
+	if !c.lagGrew {
+		c.lag = lag
+	}
+	return !c.lagGrew
+}
+
+// vote runs under Table.mu. It reports whether there were words enough, and new enough.
 func (c *clock) vote(store uint64, peers []*peer) bool {
 	words := electorate(c.ownWord(store), peers, c.site)
 	if words == nil {
@@ -148,10 +167,10 @@ func (c *clock) vote(store uint64, peers []*peer) bool {
 		known, reach, heardAt, askedAt = max(known, w.now), max(reach, w.reach()), max(heardAt, w.heardAt), min(askedAt, w.askedAt)
 	}
 	t := count(words, known)
-	r := &reading{at: own.heardAt, now: t.walls, walls: t.walls, latest: t.latest, sureUntil: heardAt + wordLasts, wallLead: c.wallLead, alone: len(words) == 1, vouched: t.vouched}
-	if askedAt < c.wokeAt { // a word from before that is of any age
-		r.sureUntil = 0
+	if !c.believe(own.wall-t.walls, askedAt, own.heardAt) {
+		return false
 	}
+	r := &reading{at: own.heardAt, now: t.walls, walls: t.walls, latest: t.latest, sureUntil: heardAt + wordLasts, wallLead: c.wallLead, alone: len(words) == 1, vouched: t.vouched}
 	if c.floor.Load() > t.walls+int64(Overrun) {
 		// Ranges were left in the future. They go on as ever, but slowly enough for the wall clocks to catch up.
 		r.now = t.kept - int64(passed(old.at, r.at)/8)
@@ -160,7 +179,8 @@ func (c *clock) vote(store uint64, peers []*peer) bool {
 	// The others' words were carried forwards by this machine's monotonic clock, which is believed only so far.
 	r.stop = min(r.now+int64(wordLasts), max(reach+int64(wordLasts), known))
 	r.dispute, r.delay = max(t.latest-c.at(r, r.at), 0), int64(max(r.at-askedAt-usualEcho, 0))
-	if own.doubted || c.at(r, r.at) > t.latest+tolerance {
+	missed := slices.ContainsFunc(peers, func(p *peer) bool { return p.health == Silent && p.watching(r.at) })
+	if missed || own.doubted || c.at(r, r.at) > t.latest+tolerance {
 		r.spread = 2 * int64(Overrun) // that store may run so far ahead of the time kept, and this one lag as far
 	}
 	if r.alone {

@@ -362,8 +362,10 @@ func TestStoreThatWakesCallsNoTrueTimeTheFuture(t *testing.T) {
 				t.Errorf("after %v the present is in its future", pause)
 			}
 		}
-		if _, sure := sleeper.Time(); c.delayed && !sure {
+		if c.delayed && sleeper.peers[2].word.heardAt != sleeper.Mono() {
 			t.Errorf("after %v it has not taken the words that waited", pause)
+		} else if _, sure := sleeper.Time(); sure {
+			t.Errorf("after %v those words have made it sure", pause)
 		}
 		sleeper.paused = false
 		w.run(time.Second)
