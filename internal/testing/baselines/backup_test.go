@@ -1,7 +1,9 @@
 package baselines
 
 import (
+	"encoding/json"
 	"fmt"
+	"maps"
 	"path"
 	"regexp"
 	"runtime"
@@ -165,7 +167,7 @@ func testSalvaged(t *testing.T, archive string) {
 			c := open(t, dir)
 			c.WaitHealthy()
 			requireRecords(t, c)
-			seam(t, c, "13 doubtful spans", "doubt", "report")
+			seam(t, c, `1[35] doubtful spans`, "doubt", "report")
 			db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 			must(t, err)
 			defer db.Close()
@@ -176,4 +178,51 @@ func testSalvaged(t *testing.T, archive string) {
 			want.verify(t, c.Endpoints())
 		})
 	}
+}
+
+func TestOldEncryptedBackupsAndArchivesOpenWhole(t *testing.T) {
+	t.Parallel()
+	forEachSaved(t, testEncrypted, "encrypted")
+}
+
+func testEncrypted(t *testing.T, archive string) {
+	dir := t.TempDir()
+	want, identity := unpack(t, archive, vfs.Default, dir), "--identity="+dir+"/identity"
+	seam(t, nil, "Nothing is damaged", "backup", "verify", dir+"/place", identity)
+	want.verify(t, restoredFrom(t, dir+"/place", identity).Endpoints())
+
+	var out strings.Builder
+	for _, flags := range [][]string{{"--from", dir + "/archive", "--prefix", "bulk/"}, {"--from", dir + "/encrypted-archive", "--prefix", "bulk/", identity}} {
+		if code := cli.Main(append([]string{"archive", "cat"}, flags...), &out, &out); code != 0 {
+			t.Fatalf("seam archive cat exits with %d: %.500s", code, &out)
+		}
+	}
+	archived := map[string]string{}
+	for line := range strings.Lines(out.String()) {
+		var row struct{ Key, Value string }
+		must(t, json.Unmarshal([]byte(line), &row))
+		archived[row.Key] = row.Value
+	}
+	if len(archived) == 0 || !maps.Equal(archived, want.Archived) {
+		t.Errorf("the archives have %d keys of %d, or other values", len(archived), len(want.Archived))
+	}
+}
+
+// The saved standby follows /proc/self/cwd/place, and is a round behind it.
+func TestOldStandbyCatchesUpAndOpens(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the standby's place is under /proc")
+	}
+	forEachSaved(t, testStandby, "standby")
+}
+
+func testStandby(t *testing.T, archive string) {
+	dir := t.TempDir()
+	want := unpack(t, archive, vfs.Default, dir)
+	t.Chdir(dir)
+	c := start(t, nil, dir, forever)
+	c.WaitHealthy()
+	seam(t, c, "", "open")
+	requireRecords(t, c)
+	want.verify(t, c.Endpoints())
 }

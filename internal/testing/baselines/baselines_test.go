@@ -51,6 +51,16 @@ var archives = []struct {
 	{"0ef29376/following", "adad543e92d40930", nil},
 	{"0ef29376/backups", "cf281c7c8503bf73", nil},
 	{"0ef29376/salvaged", "a3440fff0d17c73e", nil},
+	{"a7c05e38/spans", "f363854398630fd7", []string{"locks", "span locks", "add locks", "batches", "open merges", "frozen ranges", "unapplied entries", "value files", "log files with shelves"}},
+	{"a7c05e38/growing", "b82881b38a6e3e55", []string{"pairs of learners", "pairs of new voters"}},
+	{"a7c05e38/upgraded", "386fb689d6b1e044", []string{"batches", "unapplied entries"}},
+	{"a7c05e38/unfinished", "f58ae337b44810e7", []string{"batches", "unapplied entries"}},
+	{"a7c05e38/stopped", "ddaf618c488a0732", []string{"farewells", "value files", "log files with shelves"}},
+	{"a7c05e38/following", "091a637bd670d4c3", nil},
+	{"a7c05e38/backups", "6e7e3dc274105f50", nil},
+	{"a7c05e38/salvaged", "1084eb3595f1fc62", nil},
+	{"a7c05e38/encrypted", "92b218c46aba320c", nil},
+	{"a7c05e38/standby", "ac2d1321f3e29399", nil},
 }
 
 func TestNoArchiveIsMissingOrChanged(t *testing.T) {
@@ -241,7 +251,7 @@ var crashEvery = flag.Int("crash-every", 131, "cut the power at every so many st
 func TestPowerCutDuringAnUpgradeIsHarmless(t *testing.T) {
 	const steps = 600
 	for step := *crashEvery / 2; step < steps; step += *crashEvery {
-		for _, archive := range []string{archives[step/2%2].name, []string{"ef3e152a/spans", "0ef29376/unfinished"}[step/2%2]} {
+		for _, archive := range []string{archives[step/2%2].name, []string{"ef3e152a/spans", "0ef29376/unfinished", "a7c05e38/spans"}[step/2%3]} {
 			t.Run(fmt.Sprint(archive, "/", step), func(t *testing.T) { cutPowerDuringAnUpgrade(t, archive, step) })
 		}
 	}

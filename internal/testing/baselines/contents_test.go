@@ -30,6 +30,8 @@ type contents struct {
 	Final map[string]string
 	// Earlier has times that a place can restore.
 	Earlier []moment
+	// Archived has the keys that were moved to an archive.
+	Archived map[string]string
 }
 
 // A moment is every key at a timestamp.
