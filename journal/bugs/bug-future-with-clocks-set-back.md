@@ -26,5 +26,7 @@ In those states a read that is up to about five seconds ahead waits or is told t
 
 ## What is left
 
-The four seconds are argued from `Overrun` and tested, not proved: the widest gap seen was 2.9 s. A store forgets that its clock jumped when it restarts, so two restarted stores whose
-wall clocks have just caught up can still refuse what a silent third committed in its last seconds.
+The four seconds are argued from `Overrun` and tested, not proved: the widest gap seen was 2.9 s.
+
+In 0.4 a store forgot at a restart that its clock had jumped. Two that had restarted could then refuse what a silent third had committed in its last seconds.
+So the four seconds are now allowed whenever a peer is silent. `TestWhatASilentStoreCommittedIsNotTheFutureAfterRestarts` shows it.
