@@ -6,6 +6,9 @@ func (m *model) install(s *state, msg *message, n uint8) bool {
 	switch {
 	case d.id[m.store[n]] != r.id:
 		return false
+	case r.bare && r.holds(msg.end()) && m.keeps(dataKeepsTheLog):
+		return r.takeData(msg.last)
+	case r.bare && msg.last >= r.base:
 	case r.holds(msg.end()) || msg.last < r.commit:
 		m.learn(s, n, msg.rng, msg.last)
 		return false
@@ -25,6 +28,7 @@ func (m *model) install(s *state, msg *message, n uint8) bool {
 		}
 	}
 	r.log, r.filled, r.commit, r.applied, r.surveyed = msg.log, true, msg.last, msg.last, 0
+	r.bare, r.base = false, 0
 	m.syncState(r)
 	return true
 }

@@ -22,6 +22,8 @@ const (
 	opCollect
 	opSurvey
 	opAnswer
+	opMakeBare
+	opTruncate
 	opBeginRead
 	opClaim
 	opWitness
@@ -118,12 +120,16 @@ func (m *model) replicaMoves(s *state, n, rng uint8, l *moveList) {
 		for k := range others(d.members).all {
 			v, store := &s.node[k].replica[rng], m.store[k]
 			fresh := !v.filled || v.id != d.id[store]
+			m.successorMoves(s, n, rng, k, l)
+			if !r.canFeed(v) {
+				continue
+			}
 			send(!fresh, opAppend, k, r.last)
 			for upTo := v.commit + 1; m.fine && !fresh && upTo < r.last; upTo++ {
 				send(true, opAppend, k, upTo)
 			}
 			behind := s.spent.snapshots < m.snapshots && !v.holds(r.position(r.applied))
-			send((fresh || behind) && m.maySendSnapshot(s, n, rng), opSnapshot, k, r.applied)
+			send((fresh || behind || v.bare) && !r.bare && m.maySendSnapshot(s, n, rng), opSnapshot, k, r.applied)
 			send(m.fine && r.commit > v.commit, opHeartbeat, k, 0)
 			l.add(v.id < d.id[store] && m.fine, move{op: opPreVote, n: n, rng: rng, k: k})
 			l.add(m.answering && d.voters().has(store), move{op: opAnswer, n: n, rng: rng, k: k})
@@ -262,7 +268,7 @@ func (m *model) act(s *state, mv move) bool {
 	case opHeartbeat:
 		return m.send(s, heartbeat, mv)
 	case opSnapshot:
-		if s.node[mv.k].replica[rng].filled {
+		if v := &s.node[mv.k].replica[rng]; v.filled && !v.bare {
 			s.spent.snapshots++
 		}
 		return m.send(s, snapshot, mv)
@@ -283,6 +289,10 @@ func (m *model) act(s *state, mv move) bool {
 		return m.survey(s, n, rng, m.running(s))
 	case opAnswer:
 		return m.answer(s, n, rng, mv.k)
+	case opMakeBare:
+		return m.makeBare(s, mv)
+	case opTruncate:
+		s.node[mv.k].replica[rng].base = mv.at
 	case opBeginRead, opClaim, opWitness:
 		return m.stepRead(s, mv)
 	case opDeliver:
@@ -389,6 +399,8 @@ func (m *model) format(mv move) string {
 		opCollect:   "$n collects its replica on $k's word",
 		opSurvey:    "$n surveys the stores",
 		opAnswer:    "$k answers $n",
+		opMakeBare:  "$n sends $k only the descriptor at $at",
+		opTruncate:  "$n has $k truncate its log through $at",
 		opBeginRead: "a read begins",
 		opClaim:     "$n answers the read",
 		opWitness:   "$n gives its word",

@@ -120,7 +120,7 @@ func (m *model) knowsNewer(s *state, n, rng, generation uint8) bool {
 }
 
 func (m *model) mayRead(r *replica) bool {
-	return r.role == leader && (r.termAt(r.applied) == r.term || !m.has(readOwnTerm)) && (r.applied == r.commit || !m.has(readApplied))
+	return r.role == leader && !r.bare && (r.termAt(r.applied) == r.term || !m.has(readOwnTerm)) && (r.applied == r.commit || !m.has(readApplied))
 }
 
 // confirmsRead reports whether a leader could answer a current read at this moment,

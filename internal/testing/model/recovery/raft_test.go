@@ -151,7 +151,7 @@ func (m *model) follow(s *state, n, rng uint8) {
 
 func (m *model) mayCampaign(s *state, n, rng uint8) bool {
 	r := &s.node[n].replica[rng]
-	if !r.filled || r.applied < r.commit && m.has(applyBeforeCampaign) {
+	if !r.filled || r.applied < r.commit && m.has(applyBeforeCampaign) || r.bare && !m.keeps(successorLeads) {
 		return false
 	}
 	d := m.applied(s, n, rng)

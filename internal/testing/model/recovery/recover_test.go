@@ -11,6 +11,9 @@ func (m *model) recover(s state, up set) violation {
 			m.spreadNews(&s, rng, up)
 			if n, ok := m.elect(&s, rng, up); ok {
 				m.lead(&s, n, rng, up)
+				if s.node[n].replica[rng].bare { // it has handed on its log, and gives way
+					m.follow(&s, n, rng)
+				}
 			}
 		}
 		if s.broken != none || m.serves(&s, up) {
@@ -138,6 +141,12 @@ func (m *model) replicate(s *state, n, rng uint8, up set) bool {
 			m.call(s, new(m.request(s, kind, n, rng, m.store[k], upTo)), k)
 		}
 		send(preVote, 0)
+		if r.bare || v.bare { // no data arrives in time, and the log is kept meanwhile
+			if r.canFeed(v) {
+				send(appendRequest, r.last)
+			}
+			continue
+		}
 		for range 2 { // a refusal may teach the follower what makes the second try succeed
 			if !v.holds(r.position(r.applied)) && m.maySendSnapshot(s, n, rng) {
 				send(snapshot, r.applied)

@@ -50,6 +50,9 @@ type scenario struct {
 	unpromised bool
 	// answering lets a voter's answer stand in for its acknowledgement.
 	answering bool
+	// successor may vote before it has data, by all of its rules but those in lax.
+	successor string
+	lax       successorRule
 	// lastOfTwo lets one of two voters go on alone if it counts in full, the other is gone, and a survey has passed.
 	lastOfTwo bool
 }

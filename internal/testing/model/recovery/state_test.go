@@ -47,6 +47,9 @@ type replica struct {
 	durable uint8
 	// remembered is 1 more than the index of the descriptor that a tombstone keeps, or 0.
 	remembered uint8
+	// A bare replica has the descriptor and the log, but no data. Its log has only the entries after base (successor_test.go).
+	bare bool
+	base uint8
 	// surveyed is the nodes whose present incarnations a survey has covered. A restart loses it.
 	surveyed set
 	tally
