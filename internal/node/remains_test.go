@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/settings"
@@ -64,7 +65,7 @@ func (w *wreck) salvage(nodes ...int) (result *salvage.Result, lost []string) {
 	result, err = run.Export(ctx, func(string, int, int) {})
 	must(t, err)
 	must(t, run.Finish(ctx, result, []byte("{}")))
-	t.Log(result.Sources, result.Unreadable)
+	t.Log(result.Unreadable, result.Sources)
 	bucket, err := backup.Open(dir)
 	must(t, err)
 	manifest, err := backup.ReadManifest(ctx, bucket)
@@ -378,6 +379,108 @@ func TestOnlyNodeIsSalvagedThoughItsStoreCannotRun(t *testing.T) {
 			result, lost := w.salvage(0)
 			if len(lost) > c.mayLose || slices.ContainsFunc(result.Sources, func(s *salvage.Source) bool { return !s.Doubtful() }) {
 				t.Errorf("it lost %v, or vouches for a span", lost)
+			}
+		})
+	}
+}
+
+// valueFilesWith returns those in which a node has any of some values.
+func valueFilesWith(dir string, values ...[]byte) (paths []string) {
+	for _, path := range filesOf(dir, "state/VALUES-*") {
+		content, _ := os.ReadFile(path)
+		if slices.ContainsFunc(values, func(value []byte) bool { return bytes.Contains(content, value) }) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// The even keys and the odd ones are in different value files, so the losses of two stores lie among each other.
+func TestSalvageKeepsEveryValueThatSomeStoreCanRead(t *testing.T) {
+	const count, size = 1200, 600
+	var first [2][][]byte
+	var older [][]byte
+	for i := range count {
+		first[i%2] = append(first[i%2], blobOf(i, 1, size))
+	}
+	for i := 1; i < count; i += 2 {
+		older = append(older, blobOf(i, 0, size))
+	}
+	for name, c := range map[string]struct {
+		// loses has the parity of the keys that each of the first two stores loses.
+		loses [2]int
+		// third has the store take part that has only older values, and logless takes the logs by which it would catch up.
+		// rewritten leaves writes to lost keys that only the logs have.
+		third, logless, rewritten bool
+		lost                      int
+	}{
+		"different ones":                {loses: [2]int{0, 1}},
+		"different ones, and then logs": {loses: [2]int{0, 1}, rewritten: true},
+		"the same":                      {loses: [2]int{1, 1}, lost: count / 2},
+		"the same, beside a third":      {loses: [2]int{1, 1}, third: true},
+		"the same, and the logs":        {loses: [2]int{1, 1}, third: true, logless: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWreck(t)
+			for _, at := range []int{300, 600, 900} {
+				must(t, w.kv.Split(t.Context(), statementKey(at)))
+			}
+			flushed := func(node int, values [][]byte) bool {
+				w.Stop(node)
+				defer w.Restart(node)
+				return !slices.ContainsFunc(values, func(value []byte) bool { return valueFilesWith(w.Dir(node), value) == nil })
+			}
+			each := func(parity, round int) {
+				var puts errgroup.Group
+				for i := parity; i < count; i += 2 {
+					w.written[string(statementKey(i))] = blobOf(i, round, size)
+					puts.Go(func() error { _, err := w.kv.Put(t.Context(), statementKey(i), blobOf(i, round, size)); return err })
+				}
+				must(t, puts.Wait())
+			}
+			each(1, 0)
+			eventually(t, "the third to flush the older values", func() bool { return flushed(2, older) })
+			w.Stop(2)
+			for parity := range 2 {
+				each(parity, 1)
+				for i := range 2 {
+					eventually(t, "a flush of every value", func() bool { return flushed(i, first[parity]) })
+				}
+			}
+			if c.rewritten {
+				w.write(295, 305, 2, size)
+			}
+			for i, parity := range c.loses {
+				w.Kill(i)
+				paths := valueFilesWith(w.Dir(i), first[parity]...)
+				if c.rewritten {
+					paths = append(paths, filesOf(w.Dir(i), "state/*.log")...)
+				} else if c.logless {
+					paths = append(paths, filesOf(w.Dir(i), "log/*.log")...)
+				}
+				for _, path := range paths {
+					must(t, os.Remove(path))
+				}
+			}
+			for i := 1; c.logless && i < count; i += 2 {
+				w.written[string(statementKey(i))] = older[i/2]
+			}
+			nodes := []int{0, 1}
+			if c.third {
+				nodes = append(nodes, 2)
+			}
+			for _, i := range nodes {
+				w.Restart(i)
+			}
+			result, lost := w.salvage(nodes...)
+			if len(lost) != c.lost || len(result.Sources) > 16 || len(result.Unreadable) == 0 {
+				t.Errorf("it lost %d keys, where %d could not be read, took %d sources, and passed over %d", len(lost), c.lost, len(result.Sources), len(result.Unreadable))
+			}
+			for _, key := range lost {
+				if !slices.ContainsFunc(result.Sources, func(s *salvage.Source) bool { return s.Span().Contains([]byte(key)) && s.Doubtful() && s.Complete == 0 }) {
+					t.Fatalf("nothing says that %s may be lost", key)
+				}
 			}
 		})
 	}

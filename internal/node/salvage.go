@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/kv/store"
@@ -43,7 +44,10 @@ func (s salvageService) instance() (*instance, error) {
 	}
 }
 
-func (s salvageService) Describe(context.Context, *salvage.DescribeRequest) (*salvage.Description, error) {
+func (s salvageService) Describe(_ context.Context, req *salvage.DescribeRequest) (*salvage.Description, error) {
+	if req.Version < version.Newest { // with any other code, the command would go on without this node
+		return nil, status.Errorf(codes.PermissionDenied, "nothing was changed: this command is too old to salvage a node of release %s, so use that release's", version.Release)
+	}
 	describe := s.describeRunning
 	if b := s.n.broken.Load(); b != nil {
 		describe = b.Describe

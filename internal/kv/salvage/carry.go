@@ -6,10 +6,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 )
 
-// Ended stores do not talk to each other, so the salvage carries the entries that they lend.
+// Ended stores do not talk to each other, so the salvage carries the entries and the values that they lend.
 
 // withStretches returns the survivors with the outlines of their logs.
 func withStretches(survivors []*Survivor, stores Stores) ([]*Survivor, error) {
@@ -29,10 +30,18 @@ func withStretches(survivors []*Survivor, stores Stores) ([]*Survivor, error) {
 	return survivors, nil
 }
 
-// carrier gives each request the entries of its loans. It sends such requests one at a time, since they are held in memory.
+// carrier gives each request the entries of its loans, and the values that it borrows. It sends such requests one at a time, since they are held in memory.
 type carrier struct {
 	stores    Stores
 	survivors []*Survivor
+	// lenders are the sources that may stand in for lost values.
+	lenders func() []*Source
+}
+
+// request addresses one to a store.
+func (c carrier) request(store uint64, req *Request) *Request {
+	req.Store, req.Incarnation = store, c.survivors[slices.IndexFunc(c.survivors, func(s *Survivor) bool { return s.Store == store })].Incarnation
+	return req
 }
 
 func (c carrier) Examine(requests []*Request) ([]*Response, error) {
@@ -44,7 +53,7 @@ func (c carrier) Export(requests []*Request) ([]*Response, error) {
 }
 
 func (c carrier) ask(send func([]*Request) ([]*Response, error), requests []*Request) ([]*Response, error) {
-	borrows := func(req *Request) bool { return len(req.loans()) > 0 }
+	borrows := func(req *Request) bool { return len(req.loans())+len(req.borrowed()) > 0 }
 	responses, err := send(slices.DeleteFunc(slices.Clone(requests), borrows))
 	if err != nil {
 		return nil, err
@@ -61,6 +70,13 @@ func (c carrier) ask(send func([]*Request) ([]*Response, error), requests []*Req
 			}
 			req.Lent = append(req.Lent, &Lent{Loan: loan, Entries: entries})
 		}
+		for _, span := range req.borrowed() {
+			values, err := c.borrow(req.Store, span)
+			if err != nil {
+				return nil, err
+			}
+			req.Values = append(req.Values, values...)
+		}
 		one, err := send([]*Request{req})
 		if err != nil {
 			return nil, err
@@ -71,9 +87,8 @@ func (c carrier) ask(send func([]*Request) ([]*Response, error), requests []*Req
 }
 
 func (c carrier) fetch(loan *Loan) (entries []*Entry, _ error) {
-	lender := c.survivors[slices.IndexFunc(c.survivors, func(s *Survivor) bool { return s.Store == loan.Store })]
 	for rest := proto.CloneOf(loan); rest.First <= rest.Last.Index; rest.First = loan.First + uint64(len(entries)) {
-		responses, err := c.stores.Examine([]*Request{{Store: lender.Store, Incarnation: lender.Incarnation, Wanted: rest}})
+		responses, err := c.stores.Examine([]*Request{c.request(loan.Store, &Request{Wanted: rest})})
 		if err != nil {
 			return nil, err
 		} else if len(responses[0].Entries) == 0 {
@@ -95,6 +110,22 @@ func (req *Request) loans() (loans []*Loan) {
 		}
 	}
 	return loans
+}
+
+// borrowed returns the spans whose lost values its parts borrow, in order and apart.
+func (req *Request) borrowed() (spans []*Hole) {
+	all := keys.NewMap[bool]()
+	for _, part := range req.Parts {
+		for _, span := range part.Source.Borrows {
+			all = all.Assign(span.Span(), true)
+		}
+	}
+	for piece := range all.Overlapping(keys.Span{}) {
+		if piece.Value {
+			spans = append(spans, &Hole{Start: piece.Start, End: piece.End})
+		}
+	}
+	return spans
 }
 
 func (l *Loan) is(other *Loan) bool {

@@ -2,6 +2,8 @@ package salvage
 
 import (
 	"bytes"
+	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -25,29 +27,35 @@ func (h *Hole) Span() keys.Span { return keys.Span{Start: h.Start, End: h.End} }
 // Plan returns sources that tile the keys, in order. It uses nothing that an unreadable source names.
 // The plan is exact if all the survivors have ended, and otherwise only a forecast.
 func Plan(survivors []*Survivor, unreadable []*Source) []*Source {
-	d := damage{survivors: catchUp(survivors, unreadable), holes: map[replicaID][]keys.Span{}}
+	d := damage{survivors: catchUp(survivors, unreadable), found: map[replicaID][]*Source{}, fillers: map[string]*keys.Map[*Source]{}}
+	byStore := map[uint64][]replicaID{}
 	for _, u := range unreadable {
 		if !u.Tail {
-			d.holes[u.replica()] = append(d.holes[u.replica()], u.Span())
+			d.found[u.replica()], byStore[u.Store] = append(d.found[u.replica()], u), append(byStore[u.Store], u.replica())
 		}
 	}
-	var spared []replicaID
-	best := bestOffers(d.survivors, nil)
-	for _, u := range unreadable {
-		if d.holes[u.replica()] == nil || slices.Contains(spared, u.replica()) {
-			continue
+	// A store's damaged replicas are judged together, since each judgment goes through all the ranges.
+	best, spared := bestOffers(d.survivors, nil), map[replicaID]bool{}
+	for _, store := range slices.Sorted(maps.Keys(byStore)) {
+		without := maps.Clone(spared)
+		for _, id := range byStore[store] {
+			without[id] = true
 		}
-		without := append(slices.Clip(spared), u.replica())
-		if others := bestOffers(d.survivors, without); doAsWell(others, best, u.replica()) {
-			best, spared = others, without
+		needed := neededOf(best, bestOffers(d.survivors, without))
+		for _, id := range byStore[store] {
+			spared[id] = !needed[id]
 		}
+		best = bestOffers(d.survivors, spared)
 	}
 	return d.patch(best, keys.Span{}, nil)
 }
 
 type damage struct {
 	survivors []*Survivor
-	holes     map[replicaID][]keys.Span
+	// found has each replica's holes and lost values.
+	found map[replicaID][]*Source
+	// fillers has the best offers for each list of stores that have been tried.
+	fillers map[string]*keys.Map[*Source]
 }
 
 // exact reports whether a source has just what its log made of a sound replica.
@@ -55,44 +63,87 @@ func exact(recipes []*Recipe) bool {
 	return !slices.ContainsFunc(recipes, func(r *Recipe) bool { return len(r.Holes) > 0 })
 }
 
-// doAsWell reports whether other sources have a majority as good as that of all which a replica gave.
-func doAsWell(others, best *keys.Map[*Source], id replicaID) bool {
+// neededOf returns the replicas among the best for which the others have no majority as good.
+func neededOf(best, others *keys.Map[*Source]) map[replicaID]bool {
+	needed := map[replicaID]bool{}
 	for was := range best.Overlapping(keys.Span{}) {
-		if was.Value.replica() != id {
-			continue
-		}
 		for other := range others.Overlapping(was.Span) {
 			if other.Value.Support < max(was.Value.Support, Support_UNRECORDED) {
-				return false
+				needed[was.Value.replica()] = true
 			}
 		}
 	}
-	return true
+	return needed
 }
 
-// patch returns the sources of a span, with each hole filled from the best replica that has not been tried.
-func (d *damage) patch(best *keys.Map[*Source], span keys.Span, tried []replicaID) (sources []*Source) {
+// without returns the best offers of all but some stores. A hole is the store's, so no other of its replicas can fill it.
+func (d *damage) without(tried []uint64) *keys.Map[*Source] {
+	name := fmt.Sprint(slices.Sorted(slices.Values(tried)))
+	if d.fillers[name] == nil {
+		unreadable := map[replicaID]bool{}
+		for _, s := range d.survivors {
+			for _, r := range s.Replicas {
+				unreadable[replicaID{s.Store, r.final().Range.Id}] = slices.Contains(tried, s.Store)
+			}
+		}
+		d.fillers[name] = bestOffers(d.survivors, unreadable)
+	}
+	return d.fillers[name]
+}
+
+// A harm is what is wrong with some of a source's keys.
+type harm int
+
+const (
+	unharmed harm = iota
+	lossy
+	holed
+)
+
+// harms gives a source the spans whose values it borrows, and returns what is wrong with its keys even so.
+func (d *damage) harms(s *Source) (*Source, *keys.Map[harm]) {
+	s = proto.CloneOf(s)
+	var holes []*Hole
+	for _, u := range d.found[s.replica()] {
+		whole := &Hole{Start: u.Start, End: u.End}
+		if u.Values {
+			s.Borrows, holes = append(s.Borrows, whole), append(holes, u.Holes...)
+		} else {
+			holes = append(holes, whole)
+		}
+	}
+	for _, recipe := range s.Recipes {
+		holes = append(holes, recipe.Holes...)
+	}
+	harms := keys.NewMap[harm]()
+	for _, h := range holes {
+		if h.Values {
+			harms = harms.Assign(h.Span(), lossy)
+		}
+	}
+	for _, h := range holes {
+		if !h.Values {
+			harms = harms.Assign(h.Span(), holed)
+		}
+	}
+	return s, harms
+}
+
+// patch returns the sources of a span, with each hole filled from the best replica on a store that has not been tried.
+func (d *damage) patch(best *keys.Map[*Source], span keys.Span, tried []uint64) (sources []*Source) {
 	for piece := range best.Overlapping(span) {
-		s, within := piece.Value, piece.Intersect(span)
-		damaged := keys.NewMap[bool]()
-		for _, hole := range d.holes[s.replica()] {
-			damaged = damaged.Assign(hole, true)
-		}
-		for _, recipe := range s.Recipes {
-			for _, hole := range recipe.Holes {
-				damaged = damaged.Assign(hole.Span(), true)
-			}
-		}
-		var others *keys.Map[*Source]
-		without := append(slices.Clip(tried), s.replica())
-		for part := range damaged.Overlapping(within) {
-			if !part.Value {
-				sources = append(sources, s.over(part.Intersect(within)))
+		s, harms := d.harms(piece.Value)
+		within, without := piece.Intersect(span), append(slices.Clip(tried), s.Store)
+		for part := range harms.Overlapping(within) {
+			if part.Value != holed {
+				own := s.over(part.Intersect(within))
+				if part.Value == lossy {
+					own.Lossy, own.Support, own.Reason, own.Complete = true, Support_MINORITY, "no replica can read the last values of some keys", 0
+				}
+				sources = append(sources, own)
 				continue
-			} else if others == nil {
-				others = bestOffers(d.survivors, without)
 			}
-			for _, filler := range d.patch(others, part.Intersect(within), without) {
+			for _, filler := range d.patch(d.without(without), part.Intersect(within), without) {
 				if filler.Support == Support_NONE {
 					filler.Reason = "no replica can read it"
 				} else if filler.Range != s.Range || filler.Through != s.Through { // a write to both might be cut in two

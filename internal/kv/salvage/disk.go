@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -51,58 +52,103 @@ func (d Disk) Examine(ctx context.Context, req *Request) (*Response, error) {
 	} else if req.Wanted != nil {
 		entries, err := d.Entries(req.Wanted)
 		return &Response{Entries: entries}, err
+	} else if req.Losses != nil {
+		return d.losses(req.Losses.Span())
+	} else if len(req.Lost) > 0 && len(req.Parts) == 1 {
+		return d.lend(req.Parts[0].Source, req.Lost)
 	}
 	response := &Response{}
-	for _, p := range req.Parts {
-		found, err := d.examine(p.Source, req.Sought)
+	for i, p := range req.Parts {
+		found, err := d.examine(p.Source, req)
 		if err = errors.Join(err, ctx.Err()); err != nil {
-			return d.failed(p.Source, err)
+			return d.failed(req.Parts[i:], err)
 		}
 		response.Sessions = append(response.Sessions, found)
 	}
 	return response, nil
 }
 
-// failed answers with what is damaged of a source, so that the rest can be taken, and other sources tried.
-func (d Disk) failed(s *Source, failure error) (*Response, error) {
+// failed answers with what is damaged of the first part, so that the rest can be taken, and other sources tried.
+// It looks through the later parts too, or each would cost the salvage a round.
+func (d Disk) failed(parts []*Part, failure error) (*Response, error) {
 	if !d.IsDamage(failure) {
 		return nil, failure
 	}
-	if stuck, ok := errors.AsType[*Stuck](failure); ok {
-		return d.stuck(s, stuck)
+	s, response := parts[0].Source, &Response{}
+	stuck, isStuck := errors.AsType[*Stuck](failure)
+	var err error
+	if isStuck {
+		response.Unreadable, err = d.stuck(s, stuck)
+	} else {
+		response.Unreadable, err = d.unreadable(s, failure, true)
 	}
-	whole := s.over(s.Span())
-	whole.Reason = failure.Error()
-	holes, err := d.Engine.Holes(s.Span(), d.IsDamage)
-	if len(holes) == 0 { // the fault is not in its pages
-		holes = append(holes, s.Span())
-	}
-	response := &Response{}
-	for _, hole := range holes {
-		response.Unreadable = append(response.Unreadable, whole.over(hole))
+	for _, p := range parts[1:] {
+		if err != nil {
+			break
+		}
+		var more []*Source
+		more, err = d.unreadable(p.Source, failure, false)
+		response.Unreadable = append(response.Unreadable, more...)
 	}
 	return response, err
 }
 
-// stuck answers with the holes in a range that its recipe did not yet go round.
-func (d Disk) stuck(s *Source, at *Stuck) (*Response, error) {
-	u := &Source{Store: s.Store, Range: at.Range, Start: at.Span.Start, End: at.Span.End, Through: at.Through, Tail: true, Reason: at.Error()}
-	var known []*Hole
-	if i := slices.IndexFunc(s.Recipes, func(r *Recipe) bool { return r.Range == at.Range && r.Exact <= at.Through }); i >= 0 {
-		known = s.Recipes[i].Holes
-	}
-	holes, err := d.Engine.Holes(at.Span, d.IsDamage)
+// unreadable returns the damage in a source that it does not allow for yet. One that has failed always has some.
+func (d Disk) unreadable(s *Source, failure error, failed bool) (found []*Source, _ error) {
+	holes, losses, err := d.Engine.Holes(s.Span(), d.IsDamage)
 	for _, hole := range holes {
-		if !slices.ContainsFunc(known, func(h *Hole) bool { return h.Span().Covers(hole) }) {
-			u.Holes = append(u.Holes, &Hole{Start: hole.Start, End: hole.End})
-		}
+		found = append(found, s.unreadable(hole, failure.Error()))
 	}
-	return &Response{Unreadable: []*Source{u}}, err
+	u := s.unreadable(s.Span(), whyLost)
+	switch {
+	case anyNewest(losses) && !s.borrowing(s.Span()):
+		u.Values = true
+	case !failed || len(holes) > 0:
+		return found, err
+	case len(losses) > 0 && !s.Lossy: // it has needed a key's history
+		u.Values, u.Asked, u.Holes = true, true, []*Hole{{Start: s.Start, End: s.End, Values: true}}
+	default: // the fault is not in its pages
+		u = s.unreadable(s.Span(), failure.Error())
+	}
+	return append(found, u), err
+}
+
+const whyLost = "it has lost values"
+
+func (s *Source) unreadable(span keys.Span, why string) *Source {
+	return &Source{Store: s.Store, Range: s.Range, Start: span.Start, End: span.End, Reason: why}
+}
+
+func anyNewest(losses []mvcc.Loss) bool {
+	return slices.ContainsFunc(losses, func(l mvcc.Loss) bool { return l.Newest })
+}
+
+// stuck returns the values that a range's log may need, or else the holes that its recipe did not yet go round.
+func (d Disk) stuck(s *Source, at *Stuck) ([]*Source, error) {
+	holes, losses, err := d.Engine.Holes(at.Span, d.IsDamage)
+	if anyNewest(losses) && !s.borrowing(at.Span) {
+		u := s.unreadable(at.Span, whyLost)
+		u.Values = true
+		return []*Source{u}, err
+	}
+	u := &Source{Store: s.Store, Range: at.Range, Start: at.Span.Start, End: at.Span.End, Through: at.Through, Tail: true, Reason: at.Error()}
+	for _, hole := range holes {
+		u.Holes = append(u.Holes, &Hole{Start: hole.Start, End: hole.End})
+	}
+	if len(losses) > 0 {
+		u.Holes = append(u.Holes, &Hole{Start: losses[0].Key, End: keys.Only(losses[len(losses)-1].Key).End, Values: true})
+	}
+	if i := slices.IndexFunc(s.Recipes, func(r *Recipe) bool { return r.Range == at.Range && r.Exact <= at.Through }); i >= 0 {
+		u.Holes = slices.DeleteFunc(u.Holes, func(hole *Hole) bool {
+			return slices.ContainsFunc(s.Recipes[i].Holes, func(known *Hole) bool { return known.Values == hole.Values && known.Span().Covers(hole.Span()) })
+		})
+	}
+	return []*Source{u}, err
 }
 
 // Export writes the parts to a file. The request fixes its name and all that it holds, so one that is there already is kept.
 func (d Disk) Export(ctx context.Context, req *Request, to backup.Bucket) (*Response, error) {
-	asked, err := proto.Marshal(&Request{Store: req.Store, Incarnation: req.Incarnation, Parts: req.Parts, Encryption: req.Encryption}) // whose random key lets no name confirm a guess
+	asked, err := proto.Marshal(&Request{Store: req.Store, Incarnation: req.Incarnation, Parts: req.Parts, Values: req.Values, Encryption: req.Encryption}) // whose random key lets no name confirm a guess
 	if err != nil {
 		return nil, err
 	}
@@ -112,10 +158,10 @@ func (d Disk) Export(ctx context.Context, req *Request, to backup.Bucket) (*Resp
 	if !errors.Is(err, fs.ErrNotExist) {
 		return &Response{File: name}, err
 	}
-	var reading *Part
+	var rest []*Part
 	_, err = backup.WriteFile(ctx, to, name, func(w *backup.Writer) error {
-		for _, reading = range req.Parts {
-			if err := d.export(reading, w); err != nil {
+		for rest = req.Parts; len(rest) > 0; rest = rest[1:] {
+			if err := d.export(rest[0], req.Values, w); err != nil {
 				return err
 			}
 		}
@@ -123,16 +169,15 @@ func (d Disk) Export(ctx context.Context, req *Request, to backup.Bucket) (*Resp
 	})
 	if errors.Is(err, fs.ErrExist) { // an interrupted run has just finished it
 		_, err = backup.ReadIndex(ctx, to, name)
-	} else if err != nil && reading != nil {
-		return d.failed(reading.Source, err)
+	} else if err != nil && len(rest) > 0 {
+		return d.failed(rest, err)
 	}
 	return &Response{File: name}, err
 }
 
-func (d Disk) export(p *Part, w *backup.Writer) error {
-	b := d.Engine.NewBatch()
+func (d Disk) export(p *Part, values []*Value, w *backup.Writer) error {
 	unproven := unprovenPieces{source: p.Source, after: map[string]int64{}}
-	data, err := d.Replay(b, p.Source, unproven.visit)
+	b, data, err := d.replay(p.Source, values, unproven.visit)
 	if err == nil {
 		err = p.endLocks(b, data)
 	}
@@ -146,14 +191,18 @@ func (d Disk) export(p *Part, w *backup.Writer) error {
 			RequestThreshold: data.RequestThreshold, CallThreshold: data.CallThreshold, DatedThreshold: data.DatedThreshold,
 			Doubt: piece.Value.before, Intact: piece.Value.intact,
 		})
-		if err := exportSpan(b, span, data, w, &unproven); err != nil {
+		if err := exportSpan(b, span, data, values, w, &unproven); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func exportSpan(b *mvcc.Batch, span keys.Span, data *eval.State, w *backup.Writer, unproven *unprovenPieces) error {
+func exportSpan(b *mvcc.Batch, span keys.Span, data *eval.State, values []*Value, w *backup.Writer, unproven *unprovenPieces) error {
+	modified, err := replaceMissed(b, span, data, values)
+	if err != nil {
+		return err
+	}
 	view, err := b.Pin(span, data.Tombstones)
 	if err != nil {
 		return err
@@ -161,6 +210,7 @@ func exportSpan(b *mvcc.Batch, span keys.Span, data *eval.State, w *backup.Write
 	defer view.Close()
 	var unwritten error
 	err = view.Scan(data.Closed, func(item *seampb.Item) bool {
+		item.Modified = cmp.Or(modified[string(item.Key)], item.Modified)
 		unwritten = w.Put(item)
 		return unwritten == nil
 	})

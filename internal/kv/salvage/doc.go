@@ -4,6 +4,7 @@
 //	plan.go     which replica each span is taken from, and whether it is sound
 //	support.go  whether a majority shows that replica's log to be complete
 //	damage.go   what is taken in place of keys that cannot be read
+//	values.go   how replicas stand in for each other's lost values
 //	lend.go     how replicas then catch up from each other's logs, whose entries carry.go brings
 //	disk.go     what a replica holds once its tail is applied, and the file that it is written to
 //	settle.go   what becomes of the transactions that were under way

@@ -16,15 +16,14 @@ import (
 )
 
 // examine returns what a source has at the end of its tail. A batch that the tail has dropped had no part left to apply.
-func (d Disk) examine(s *Source, sought []*seampb.SessionStep) (*Sessions, error) {
+func (d Disk) examine(s *Source, req *Request) (*Sessions, error) {
 	type batch struct {
 		session string
 		number  int64
 	}
 	committed := map[batch]bool{}
 	var unread error
-	b := d.Engine.NewBatch()
-	data, err := d.Replay(b, s, func(index uint64, _ *wire.Writes, data *eval.State) {
+	b, data, err := d.replay(s, req.Values, func(index uint64, _ *wire.Writes, data *eval.State) {
 		if index > s.Committed {
 			return
 		}
@@ -45,7 +44,7 @@ func (d Disk) examine(s *Source, sought []*seampb.SessionStep) (*Sessions, error
 		step := &seampb.SessionStep{Session: r.Session.Message(), Batch: uint64(r.Number), Parts: r.List, Decision: r.Legacy}
 		found.Batches = append(found.Batches, &Batch{Step: step, Committed: committed[batch{string(r.Session), r.Number}]})
 	}
-	for _, step := range sought {
+	for _, step := range req.Sought {
 		if has, err := hasAnyWrite(b, data, s.Span(), step.Parts); err != nil {
 			return nil, err
 		} else if has {

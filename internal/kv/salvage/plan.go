@@ -19,13 +19,12 @@ func (s *Source) Span() keys.Span { return keys.Span{Start: s.Start, End: s.End}
 // Doubtful reports whether the source may lack an acknowledged write.
 func (s *Source) Doubtful() bool { return s.Support != Support_SOUND }
 
-// bestOffers returns the best source of each key. The unreadable replicas still count as voters.
-func bestOffers(survivors []*Survivor, unreadable []replicaID) *keys.Map[*Source] {
+// allOffers returns what every readable replica could give, the best last. The unreadable replicas still count as voters.
+func allOffers(survivors []*Survivor, unreadable map[replicaID]bool) (offers []offer) {
 	p := newPlanner(survivors, unreadable)
 	for _, id := range slices.Sorted(maps.Keys(p.replicas)) {
 		p.elect(id)
 	}
-	var offers []offer
 	for _, id := range slices.Sorted(maps.Keys(p.replicas)) {
 		for _, c := range p.replicas[id] {
 			if p.readable(c) {
@@ -34,8 +33,23 @@ func bestOffers(survivors []*Survivor, unreadable []replicaID) *keys.Map[*Source
 		}
 	}
 	slices.SortStableFunc(offers, func(a, b offer) int { return slices.Compare(a.merit, b.merit) })
+	return offers
+}
+
+// lenders returns the sources whose values can be trusted, the best first.
+func lenders(survivors []*Survivor, unreadable []*Source) (sources []*Source) {
+	for _, o := range slices.Backward(allOffers(catchUp(survivors, unreadable), nil)) {
+		if !o.wrong {
+			sources = append(sources, o.Source)
+		}
+	}
+	return sources
+}
+
+// bestOffers returns the best source of each key.
+func bestOffers(survivors []*Survivor, unreadable map[replicaID]bool) *keys.Map[*Source] {
 	best := keys.NewMap[*Source]().Assign(keys.Span{}, &Source{Reason: "no replica of it is left"})
-	for _, o := range offers {
+	for _, o := range allOffers(survivors, unreadable) {
 		best = best.Assign(o.Span(), o.Source)
 	}
 	return best
@@ -43,7 +57,7 @@ func bestOffers(survivors []*Survivor, unreadable []replicaID) *keys.Map[*Source
 
 type planner struct {
 	stores     map[uint64]*Survivor
-	unreadable []replicaID
+	unreadable map[replicaID]bool
 	outdated   bool
 	reached    reaches
 	// known has the newest committed descriptors.
@@ -57,7 +71,7 @@ type planner struct {
 	work map[uint64]int64
 }
 
-func newPlanner(survivors []*Survivor, unreadable []replicaID) *planner {
+func newPlanner(survivors []*Survivor, unreadable map[replicaID]bool) *planner {
 	p := &planner{
 		stores: map[uint64]*Survivor{}, unreadable: unreadable, reached: pool(survivors), known: directory.New(),
 		replicas: map[uint64][]*candidate{}, elected: map[uint64]*candidate{}, work: map[uint64]int64{},
@@ -86,7 +100,7 @@ func newPlanner(survivors []*Survivor, unreadable []replicaID) *planner {
 }
 
 func (p *planner) readable(c *candidate) bool {
-	return !slices.Contains(p.unreadable, replicaID{c.on.Store, c.final().Range.Id})
+	return !p.unreadable[replicaID{c.on.Store, c.final().Range.Id}]
 }
 
 // elect chooses a range's best replica. Among equals it spreads the work over the stores.
@@ -140,6 +154,7 @@ func bit(set bool) uint64 {
 // Among equal logs, both halves of a logged split come from one replica, so that a cut of its tail reaches both.
 type offer struct {
 	*Source
+	wrong bool
 	merit []uint64
 }
 
@@ -163,7 +178,7 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 		}
 		p.measure(source, c)
 		offers = append(offers, offer{
-			source,
+			source, c.wrong,
 			[]uint64{uint64(v.support), bit(!c.wrong), min(generation, d.Generation), bit(elected), d.Generation, bit(d.Id == id), c.at(through).Term, through},
 		})
 	}

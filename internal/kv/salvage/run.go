@@ -3,7 +3,9 @@ package salvage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -75,12 +77,38 @@ func Run(survivors []*Survivor, stores Stores) (*Result, error) {
 			lending = true
 		}
 		r = Forecast(survivors, r.Unreadable)
-		err = r.carryOut(survivors, carrier{stores, survivors})
+		err = r.carryOut(survivors, carrier{stores, survivors, sync.OnceValue(func() []*Source { return lenders(survivors, r.Unreadable) })})
 	}
 	return r, err
 }
 
-func (r *Result) carryOut(survivors []*Survivor, stores Stores) error {
+// askForValues finds out which of the values that the sources borrow nobody can lend. Those change the plan.
+func (r *Result) askForValues(c carrier) (err error) {
+	used := map[replicaID]bool{}
+	for _, s := range r.Sources {
+		used[s.replica()] = true
+	}
+	for _, u := range r.Unreadable {
+		if !u.Values || u.Asked || !used[u.replica()] {
+			continue
+		}
+		values, failure := c.borrow(u.Store, &Hole{Start: u.Start, End: u.End})
+		if failure != nil {
+			return failure
+		}
+		lost := len(slices.DeleteFunc(slices.Clone(values), (*Value).exact))
+		u.Asked, u.Holes, u.Reason = true, lossyHoles(values), fmt.Sprintf("it has lost %d values, and other replicas had %d of them", len(values), len(values)-lost)
+		if lost > 0 {
+			err = errUnreadable
+		}
+	}
+	return err
+}
+
+func (r *Result) carryOut(survivors []*Survivor, stores carrier) error {
+	if err := r.askForValues(stores); err != nil {
+		return err
+	}
 	requests := assign(r.Sources, survivors)
 	if err := r.settle(requests, stores); err != nil {
 		return err

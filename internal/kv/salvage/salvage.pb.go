@@ -652,9 +652,11 @@ func (x *Recipe) GetExact() uint64 {
 }
 
 type Hole struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Only some values in it are lost, and all else can be read.
+	Values        bool `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +703,13 @@ func (x *Hole) GetEnd() []byte {
 		return x.End
 	}
 	return nil
+}
+
+func (x *Hole) GetValues() bool {
+	if x != nil {
+		return x.Values
+	}
+	return false
 }
 
 // Entry is one of a range's log.
@@ -857,7 +866,14 @@ type Source struct {
 	Tail  bool    `protobuf:"varint,13,opt,name=tail,proto3" json:"tail,omitempty"`
 	Holes []*Hole `protobuf:"bytes,16,rep,name=holes,proto3" json:"holes,omitempty"`
 	// For its range, and the ranges that this splits from or absorbs, unless they need only their own logs.
-	Recipes       []*Recipe `protobuf:"bytes,17,rep,name=recipes,proto3" json:"recipes,omitempty"`
+	Recipes []*Recipe `protobuf:"bytes,17,rep,name=recipes,proto3" json:"recipes,omitempty"`
+	// Its store has lost values in these spans, for which other replicas stand in.
+	Borrows []*Hole `protobuf:"bytes,18,rep,name=borrows,proto3" json:"borrows,omitempty"`
+	// None can do so for some of its keys.
+	Lossy bool `protobuf:"varint,19,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	// Of an unreadable one: only values are lost. Once others have been asked for those, its holes have the keys that stay lost.
+	Values        bool `protobuf:"varint,20,opt,name=values,proto3" json:"values,omitempty"`
+	Asked         bool `protobuf:"varint,21,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1011,34 @@ func (x *Source) GetRecipes() []*Recipe {
 		return x.Recipes
 	}
 	return nil
+}
+
+func (x *Source) GetBorrows() []*Hole {
+	if x != nil {
+		return x.Borrows
+	}
+	return nil
+}
+
+func (x *Source) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
+	}
+	return false
+}
+
+func (x *Source) GetValues() bool {
+	if x != nil {
+		return x.Values
+	}
+	return false
+}
+
+func (x *Source) GetAsked() bool {
+	if x != nil {
+		return x.Asked
+	}
+	return false
 }
 
 // Sessions is what a source shows, at the end of its tail, of those that were under way.
@@ -1244,10 +1288,11 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x06parent\x18\x04 \x01(\x04R\x06parent\x12\x19\n" +
 	"\bsplit_at\x18\x05 \x01(\x04R\asplitAt\x12+\n" +
 	"\x05holes\x18\x06 \x03(\v2\x15.seam.salvage.v1.HoleR\x05holes\x12\x14\n" +
-	"\x05exact\x18\a \x01(\x04R\x05exact\".\n" +
+	"\x05exact\x18\a \x01(\x04R\x05exact\"F\n" +
 	"\x04Hole\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"w\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
+	"\x06values\x18\x03 \x01(\bR\x06values\"w\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -1256,7 +1301,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xce\x03\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xc3\x04\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -1274,7 +1319,11 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x06intact\x18\f \x01(\x10R\x06intact\x12\x12\n" +
 	"\x04tail\x18\r \x01(\bR\x04tail\x12+\n" +
 	"\x05holes\x18\x10 \x03(\v2\x15.seam.salvage.v1.HoleR\x05holes\x121\n" +
-	"\arecipes\x18\x11 \x03(\v2\x17.seam.salvage.v1.RecipeR\arecipesJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\xad\x01\n" +
+	"\arecipes\x18\x11 \x03(\v2\x17.seam.salvage.v1.RecipeR\arecipes\x12/\n" +
+	"\aborrows\x18\x12 \x03(\v2\x15.seam.salvage.v1.HoleR\aborrows\x12\x14\n" +
+	"\x05lossy\x18\x13 \x01(\bR\x05lossy\x12\x16\n" +
+	"\x06values\x18\x14 \x01(\bR\x06values\x12\x14\n" +
+	"\x05asked\x18\x15 \x01(\bR\x05askedJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\xad\x01\n" +
 	"\bSessions\x12)\n" +
 	"\x04held\x18\x01 \x03(\v2\x15.seam.salvage.v1.HeldR\x04held\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.seam.salvage.v1.BatchR\abatches\x12,\n" +
@@ -1354,16 +1403,17 @@ var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	0,  // 18: seam.salvage.v1.Source.support:type_name -> seam.salvage.v1.Support
 	6,  // 19: seam.salvage.v1.Source.holes:type_name -> seam.salvage.v1.Hole
 	5,  // 20: seam.salvage.v1.Source.recipes:type_name -> seam.salvage.v1.Recipe
-	11, // 21: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
-	12, // 22: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
-	20, // 23: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
-	21, // 24: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
-	20, // 25: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 21: seam.salvage.v1.Source.borrows:type_name -> seam.salvage.v1.Hole
+	11, // 22: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
+	12, // 23: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
+	20, // 24: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
+	21, // 25: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
+	20, // 26: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_salvage_proto_init() }

@@ -120,7 +120,9 @@ func (x *Piece) GetData() []byte {
 }
 
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest cluster version that the command knows. It settles the locks and plans the loans, so an older one is refused.
+	Version       uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
 	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DescribeRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Description struct {
@@ -593,9 +602,15 @@ type Request struct {
 	// The entries of the parts' loans.
 	Lent []*Lent `protobuf:"bytes,6,rep,name=lent,proto3" json:"lent,omitempty"`
 	// Examine, in place of parts: describe the log's stretches, or send the first entries of a loan.
-	Outline       bool               `protobuf:"varint,7,opt,name=outline,proto3" json:"outline,omitempty"`
-	Wanted        *Loan              `protobuf:"bytes,8,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	Encryption    *seampb.Encryption `protobuf:"bytes,9,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	Outline    bool               `protobuf:"varint,7,opt,name=outline,proto3" json:"outline,omitempty"`
+	Wanted     *Loan              `protobuf:"bytes,8,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Encryption *seampb.Encryption `protobuf:"bytes,9,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	// What stands in for the values that the parts borrow, in key order.
+	Values []*Value `protobuf:"bytes,10,rep,name=values,proto3" json:"values,omitempty"`
+	// Examine, in place of parts: list the keys of this span whose newest values are lost.
+	Losses *Hole `protobuf:"bytes,11,opt,name=losses,proto3" json:"losses,omitempty"`
+	// Examine, with one part: give what it has for each of these.
+	Lost          []*Value `protobuf:"bytes,12,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +708,121 @@ func (x *Request) GetEncryption() *seampb.Encryption {
 	return nil
 }
 
+func (x *Request) GetValues() []*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Request) GetLosses() *Hole {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *Request) GetLost() []*Value {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// Value is a key whose newest value a store has lost, and the best that another has.
+type Value struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	LostAt int64                  `protobuf:"fixed64,2,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	// It is the lost one if this is the same, and none if this is 0.
+	Timestamp     int64  `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Created       int64  `protobuf:"fixed64,4,opt,name=created,proto3" json:"created,omitempty"`
+	Count         int64  `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Value         []byte `protobuf:"bytes,7,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Value) Reset() {
+	*x = Value{}
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Value) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Value) ProtoMessage() {}
+
+func (x *Value) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Value.ProtoReflect.Descriptor instead.
+func (*Value) Descriptor() ([]byte, []int) {
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Value) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Value) GetLostAt() int64 {
+	if x != nil {
+		return x.LostAt
+	}
+	return 0
+}
+
+func (x *Value) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Value) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Value) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Value) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Value) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type Lent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Loan          *Loan                  `protobuf:"bytes,1,opt,name=loan,proto3" json:"loan,omitempty"`
@@ -703,7 +833,7 @@ type Lent struct {
 
 func (x *Lent) Reset() {
 	*x = Lent{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +845,7 @@ func (x *Lent) String() string {
 func (*Lent) ProtoMessage() {}
 
 func (x *Lent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[10]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +858,7 @@ func (x *Lent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lent.ProtoReflect.Descriptor instead.
 func (*Lent) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lent) GetLoan() *Loan {
@@ -762,7 +892,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +904,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[11]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +917,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Part) GetSource() *Source {
@@ -835,13 +965,14 @@ type Response struct {
 	Unreadable    []*Source  `protobuf:"bytes,3,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	Stretches     []*Stretch `protobuf:"bytes,4,rep,name=stretches,proto3" json:"stretches,omitempty"`
 	Entries       []*Entry   `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	Values        []*Value   `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +984,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[12]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +997,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Response) GetSessions() []*Sessions {
@@ -904,6 +1035,13 @@ func (x *Response) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *Response) GetValues() []*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type FinishRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -917,7 +1055,7 @@ type FinishRequest struct {
 
 func (x *FinishRequest) Reset() {
 	*x = FinishRequest{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1067,7 @@ func (x *FinishRequest) String() string {
 func (*FinishRequest) ProtoMessage() {}
 
 func (x *FinishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[13]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1080,7 @@ func (x *FinishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRequest.ProtoReflect.Descriptor instead.
 func (*FinishRequest) Descriptor() ([]byte, []int) {
-	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_kv_salvage_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishRequest) GetTo() string {
@@ -984,7 +1122,7 @@ type EnrollRequest_Disk struct {
 
 func (x *EnrollRequest_Disk) Reset() {
 	*x = EnrollRequest_Disk{}
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[15]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1134,7 @@ func (x *EnrollRequest_Disk) String() string {
 func (*EnrollRequest_Disk) ProtoMessage() {}
 
 func (x *EnrollRequest_Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_kv_salvage_service_proto_msgTypes[15]
+	mi := &file_internal_kv_salvage_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,8 +1177,9 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
 	"!internal/kv/salvage/service.proto\x12\x0fseam.salvage.v1\x1a\x16api/seampb/steps.proto\x1a\x1fapi/seampb/system_records.proto\x1a!internal/kv/salvage/salvage.proto\x1a$internal/storage/backup/backup.proto\"\x1b\n" +
 	"\x05Piece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x11\n" +
-	"\x0fDescribeRequest\"\xeb\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"+\n" +
+	"\x0fDescribeRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xeb\x02\n" +
 	"\vDescription\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x125\n" +
@@ -1084,7 +1223,7 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
 	"EndRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\"\r\n" +
-	"\vEndResponse\"\xd5\x02\n" +
+	"\vEndResponse\"\xe0\x03\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
@@ -1096,7 +1235,19 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\x06wanted\x18\b \x01(\v2\x15.seam.salvage.v1.LoanR\x06wanted\x123\n" +
 	"\n" +
 	"encryption\x18\t \x01(\v2\x13.seam.v1.EncryptionR\n" +
-	"encryption\"c\n" +
+	"encryption\x12.\n" +
+	"\x06values\x18\n" +
+	" \x03(\v2\x16.seam.salvage.v1.ValueR\x06values\x12-\n" +
+	"\x06losses\x18\v \x01(\v2\x15.seam.salvage.v1.HoleR\x06losses\x12*\n" +
+	"\x04lost\x18\f \x03(\v2\x16.seam.salvage.v1.ValueR\x04lost\"\xac\x01\n" +
+	"\x05Value\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x17\n" +
+	"\alost_at\x18\x02 \x01(\x10R\x06lostAt\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x10R\ttimestamp\x12\x18\n" +
+	"\acreated\x18\x04 \x01(\x10R\acreated\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\x03R\x05count\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05value\x18\a \x01(\fR\x05value\"c\n" +
 	"\x04Lent\x12)\n" +
 	"\x04loan\x18\x01 \x01(\v2\x15.seam.salvage.v1.LoanR\x04loan\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\xb1\x01\n" +
@@ -1105,7 +1256,7 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\aunlocks\x18\x02 \x03(\v2\x14.seam.v1.SessionStepR\aunlocks\x12\x18\n" +
 	"\aunknown\x18\x03 \x03(\fR\aunknown\x12\x18\n" +
 	"\adropped\x18\x04 \x01(\fR\adropped\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x10R\x05until\"\xf8\x01\n" +
+	"\x05until\x18\x05 \x01(\x10R\x05until\"\xa8\x02\n" +
 	"\bResponse\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.seam.salvage.v1.SessionsR\bsessions\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x127\n" +
@@ -1113,7 +1264,8 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"unreadable\x18\x03 \x03(\v2\x17.seam.salvage.v1.SourceR\n" +
 	"unreadable\x126\n" +
 	"\tstretches\x18\x04 \x03(\v2\x18.seam.salvage.v1.StretchR\tstretches\x120\n" +
-	"\aentries\x18\x05 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\xa0\x01\n" +
+	"\aentries\x18\x05 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\x12.\n" +
+	"\x06values\x18\x06 \x03(\v2\x16.seam.salvage.v1.ValueR\x06values\"\xa0\x01\n" +
 	"\rFinishRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x124\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12\x14\n" +
@@ -1143,7 +1295,7 @@ func file_internal_kv_salvage_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_kv_salvage_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_kv_salvage_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(ProbeRequest_Step)(0),     // 0: seam.salvage.v1.ProbeRequest.Step
 	(*Piece)(nil),              // 1: seam.salvage.v1.Piece
@@ -1156,63 +1308,69 @@ var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(*EndRequest)(nil),         // 8: seam.salvage.v1.EndRequest
 	(*EndResponse)(nil),        // 9: seam.salvage.v1.EndResponse
 	(*Request)(nil),            // 10: seam.salvage.v1.Request
-	(*Lent)(nil),               // 11: seam.salvage.v1.Lent
-	(*Part)(nil),               // 12: seam.salvage.v1.Part
-	(*Response)(nil),           // 13: seam.salvage.v1.Response
-	(*FinishRequest)(nil),      // 14: seam.salvage.v1.FinishRequest
-	nil,                        // 15: seam.salvage.v1.Description.MembersEntry
-	(*EnrollRequest_Disk)(nil), // 16: seam.salvage.v1.EnrollRequest.Disk
-	(*Survivor)(nil),           // 17: seam.salvage.v1.Survivor
-	(*seampb.Encryption)(nil),  // 18: seam.v1.Encryption
-	(*backup.Manifest)(nil),    // 19: seam.backup.v1.Manifest
-	(*seampb.SessionStep)(nil), // 20: seam.v1.SessionStep
-	(*Loan)(nil),               // 21: seam.salvage.v1.Loan
-	(*Entry)(nil),              // 22: seam.salvage.v1.Entry
-	(*Source)(nil),             // 23: seam.salvage.v1.Source
-	(*Sessions)(nil),           // 24: seam.salvage.v1.Sessions
-	(*Stretch)(nil),            // 25: seam.salvage.v1.Stretch
+	(*Value)(nil),              // 11: seam.salvage.v1.Value
+	(*Lent)(nil),               // 12: seam.salvage.v1.Lent
+	(*Part)(nil),               // 13: seam.salvage.v1.Part
+	(*Response)(nil),           // 14: seam.salvage.v1.Response
+	(*FinishRequest)(nil),      // 15: seam.salvage.v1.FinishRequest
+	nil,                        // 16: seam.salvage.v1.Description.MembersEntry
+	(*EnrollRequest_Disk)(nil), // 17: seam.salvage.v1.EnrollRequest.Disk
+	(*Survivor)(nil),           // 18: seam.salvage.v1.Survivor
+	(*seampb.Encryption)(nil),  // 19: seam.v1.Encryption
+	(*backup.Manifest)(nil),    // 20: seam.backup.v1.Manifest
+	(*seampb.SessionStep)(nil), // 21: seam.v1.SessionStep
+	(*Loan)(nil),               // 22: seam.salvage.v1.Loan
+	(*Hole)(nil),               // 23: seam.salvage.v1.Hole
+	(*Entry)(nil),              // 24: seam.salvage.v1.Entry
+	(*Source)(nil),             // 25: seam.salvage.v1.Source
+	(*Sessions)(nil),           // 26: seam.salvage.v1.Sessions
+	(*Stretch)(nil),            // 27: seam.salvage.v1.Stretch
 }
 var file_internal_kv_salvage_service_proto_depIdxs = []int32{
-	17, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
-	15, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
+	18, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
+	16, // 1: seam.salvage.v1.Description.members:type_name -> seam.salvage.v1.Description.MembersEntry
 	0,  // 2: seam.salvage.v1.ProbeRequest.step:type_name -> seam.salvage.v1.ProbeRequest.Step
-	18, // 3: seam.salvage.v1.ProbeRequest.encryption:type_name -> seam.v1.Encryption
-	19, // 4: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
-	16, // 5: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
-	12, // 6: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
-	20, // 7: seam.salvage.v1.Request.sought:type_name -> seam.v1.SessionStep
-	11, // 8: seam.salvage.v1.Request.lent:type_name -> seam.salvage.v1.Lent
-	21, // 9: seam.salvage.v1.Request.wanted:type_name -> seam.salvage.v1.Loan
-	18, // 10: seam.salvage.v1.Request.encryption:type_name -> seam.v1.Encryption
-	21, // 11: seam.salvage.v1.Lent.loan:type_name -> seam.salvage.v1.Loan
-	22, // 12: seam.salvage.v1.Lent.entries:type_name -> seam.salvage.v1.Entry
-	23, // 13: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
-	20, // 14: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
-	24, // 15: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
-	23, // 16: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
-	25, // 17: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
-	22, // 18: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
-	19, // 19: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
-	18, // 20: seam.salvage.v1.FinishRequest.encryption:type_name -> seam.v1.Encryption
-	2,  // 21: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
-	4,  // 22: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
-	6,  // 23: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
-	8,  // 24: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
-	1,  // 25: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
-	1,  // 26: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
-	1,  // 27: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
-	3,  // 28: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
-	5,  // 29: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
-	7,  // 30: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
-	9,  // 31: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
-	13, // 32: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
-	13, // 33: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
-	13, // 34: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
-	28, // [28:35] is the sub-list for method output_type
-	21, // [21:28] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 3: seam.salvage.v1.ProbeRequest.encryption:type_name -> seam.v1.Encryption
+	20, // 4: seam.salvage.v1.ProbeResponse.manifest:type_name -> seam.backup.v1.Manifest
+	17, // 5: seam.salvage.v1.EnrollRequest.disks:type_name -> seam.salvage.v1.EnrollRequest.Disk
+	13, // 6: seam.salvage.v1.Request.parts:type_name -> seam.salvage.v1.Part
+	21, // 7: seam.salvage.v1.Request.sought:type_name -> seam.v1.SessionStep
+	12, // 8: seam.salvage.v1.Request.lent:type_name -> seam.salvage.v1.Lent
+	22, // 9: seam.salvage.v1.Request.wanted:type_name -> seam.salvage.v1.Loan
+	19, // 10: seam.salvage.v1.Request.encryption:type_name -> seam.v1.Encryption
+	11, // 11: seam.salvage.v1.Request.values:type_name -> seam.salvage.v1.Value
+	23, // 12: seam.salvage.v1.Request.losses:type_name -> seam.salvage.v1.Hole
+	11, // 13: seam.salvage.v1.Request.lost:type_name -> seam.salvage.v1.Value
+	22, // 14: seam.salvage.v1.Lent.loan:type_name -> seam.salvage.v1.Loan
+	24, // 15: seam.salvage.v1.Lent.entries:type_name -> seam.salvage.v1.Entry
+	25, // 16: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
+	21, // 17: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
+	26, // 18: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
+	25, // 19: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
+	27, // 20: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
+	24, // 21: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
+	11, // 22: seam.salvage.v1.Response.values:type_name -> seam.salvage.v1.Value
+	20, // 23: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
+	19, // 24: seam.salvage.v1.FinishRequest.encryption:type_name -> seam.v1.Encryption
+	2,  // 25: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
+	4,  // 26: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
+	6,  // 27: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
+	8,  // 28: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
+	1,  // 29: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
+	1,  // 30: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
+	1,  // 31: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
+	3,  // 32: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
+	5,  // 33: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
+	7,  // 34: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
+	9,  // 35: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
+	14, // 36: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
+	14, // 37: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
+	14, // 38: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
+	32, // [32:39] is the sub-list for method output_type
+	25, // [25:32] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_service_proto_init() }
@@ -1227,7 +1385,7 @@ func file_internal_kv_salvage_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_kv_salvage_service_proto_rawDesc), len(file_internal_kv_salvage_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

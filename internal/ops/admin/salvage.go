@@ -18,6 +18,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/salvage"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -259,7 +260,7 @@ func (s *Salvage) describe(ctx context.Context, addr string) (*salvage.Descripti
 	ctx, cancel := context.WithTimeout(ctx, describeWithin)
 	defer cancel()
 	for {
-		d, err := ask(ctx, s, addr, salvage.SalvageClient.Describe, &salvage.DescribeRequest{})
+		d, err := ask(ctx, s, addr, salvage.SalvageClient.Describe, &salvage.DescribeRequest{Version: version.Newest})
 		if Code(err) != codes.Aborted || !sleep.For(ctx, surveyPause) {
 			return d, err
 		}

@@ -40,7 +40,9 @@ type Batch struct {
 	grown    int64
 	nonces   map[string]*nonceIndex
 	last     lastSeen
-	holes    []keys.Span
+	// These are for a salvage (holes.go).
+	holes, lossy []keys.Span
+	missed       map[string]bool
 	finder
 	stored, encoded []byte // scratch
 }
@@ -169,7 +171,7 @@ func (b *Batch) Put(key []byte, v Version) error {
 	return nil
 }
 
-// Damage is Put without its check, for tests that must overwrite a version or put one out of order.
+// Damage is Put without its check. A salvage stands in for a lost value with it, and tests overwrite a version or put one out of order.
 func (b *Batch) Damage(key []byte, v Version) {
 	b.encoded, b.last.valid = appendVersion(b.encoded[:0], v), false
 	b.addEncoded(key, v.Timestamp)
@@ -203,7 +205,7 @@ func (b *Batch) newest(key []byte, at int64) (Version, error) {
 	} else {
 		v, err = b.committed(b.e, hash, key, at)
 	}
-	if err != nil && b.inHole(key) {
+	if err != nil && b.goesRound(key, err) {
 		v, err = Version{}, nil
 	}
 	if err == nil && at == never {
@@ -242,7 +244,7 @@ type LiveKey struct {
 // false, if anything is stored under more than limit keys, live or not. It does not
 // even look where a span was deleted before, or the tables have much: Pebble would step over all that was collected there.
 func (b *Batch) LiveKeys(span keys.Span, tombstones Tombstones, limit int) (live []LiveKey, ok bool, err error) {
-	if tombstones.covers(span.Start) || slices.ContainsFunc(b.holes, span.Overlaps) {
+	if tombstones.covers(span.Start) || slices.ContainsFunc(b.holes, span.Overlaps) || slices.ContainsFunc(b.lossy, span.Overlaps) {
 		return nil, false, nil
 	}
 	lower, upper := storedSpan(span)

@@ -2,28 +2,36 @@ package mvcc
 
 import (
 	"bytes"
+	"maps"
 	"math/big"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
-// maxHoles is how many a span is told to have. A lost value file makes one for each of its keys, and the last then takes in the rest.
-const maxHoles = 256
+// A Loss is the latest version of a key that the tables have, and whose value file does not.
+type Loss struct {
+	Key       []byte
+	Timestamp int64
+	// Newest is set if its key has no later one.
+	Newest bool
+}
 
-// Holes returns the parts of a span that cannot be read, in order. All that is stored under every other key can be.
-// It stops at any error that is not damage.
-func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.Span, err error) {
+// Holes returns the parts of a span whose tables cannot be read, and the lost values among the rest, both in order.
+// All else can be read. It stops at any error that is not damage.
+func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.Span, losses []Loss, err error) {
 	add := func(hole keys.Span) {
-		if last := len(holes) - 1; last < 0 || len(holes) < maxHoles && bytes.Compare(holes[last].End, hole.Start) < 0 {
+		if last := len(holes) - 1; last < 0 || bytes.Compare(holes[last].End, hole.Start) < 0 {
 			holes = append(holes, hole)
 		} else if keys.CompareEnds(holes[last].End, hole.End) < 0 {
 			holes[last].End = hole.End
 		}
 	}
-	lostValue := func(key []byte, err error) bool {
-		if isDamage(err) {
-			add(keys.Span{Start: key, End: append(slices.Clip(key), 0)})
+	lostValue := func(l Loss, err error) bool {
+		if isDamage(err) && (len(losses) == 0 || !bytes.Equal(losses[len(losses)-1].Key, l.Key)) { // a key's first stands for the rest
+			losses = append(losses, l)
 		}
 		return isDamage(err)
 	}
@@ -44,7 +52,7 @@ func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.
 			last, damaged = read(last, true)
 		}
 		if !damaged {
-			return holes, err
+			return holes, losses, err
 		}
 		from = firstAfter(last, func(key []byte) bool {
 			_, damaged := read(key, false)
@@ -52,7 +60,7 @@ func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.
 		})
 		if from == nil || !span.Contains(from) {
 			add(keys.Span{Start: last, End: span.End})
-			return holes, err
+			return holes, losses, err
 		}
 		add(keys.Span{Start: last, End: from})
 	}
@@ -61,13 +69,33 @@ func (e *Engine) Holes(span keys.Span, isDamage func(error) bool) (holes []keys.
 // GoRound has a batch that will never be committed take what it cannot read of a hole for absent.
 func (b *Batch) GoRound(hole keys.Span) { b.holes = append(b.holes, hole) }
 
+// GoRoundLosses has such a batch take a key of the span for absent, once it has needed a value of it that is lost.
+func (b *Batch) GoRoundLosses(span keys.Span) {
+	b.lossy = append(b.lossy, span)
+	if b.missed == nil {
+		b.missed = map[string]bool{}
+	}
+}
+
+// Missed returns those keys, in order. What the batch has made of them means nothing.
+func (b *Batch) Missed() []string { return slices.Sorted(maps.Keys(b.missed)) }
+
+// goesRound reports whether an error in reading a key's versions is to be passed over, and notes the key if a loss is why.
+func (b *Batch) goesRound(key []byte, err error) bool {
+	if pebble.IsCorruptionError(err) && slices.ContainsFunc(b.lossy, func(span keys.Span) bool { return span.Contains(key) }) {
+		b.missed[string(key)] = true
+		return true
+	}
+	return b.inHole(key)
+}
+
 func (b *Batch) inHole(key []byte) bool {
 	return slices.ContainsFunc(b.holes, func(hole keys.Span) bool { return hole.Contains(key) })
 }
 
 // readFrom reads what the tables have of a span's first key. If lostValue is not nil it reads all of every key, and goes on
 // past a bad value file if that says so. It returns the last key that it came to, or else the span's start.
-func (e *Engine) readFrom(span keys.Span, lostValue func(key []byte, err error) bool) (last []byte, _ error) {
+func (e *Engine) readFrom(span keys.Span, lostValue func(Loss, error) bool) (last []byte, _ error) {
 	if span.Empty() {
 		return span.Start, nil
 	}
@@ -77,6 +105,7 @@ func (e *Engine) readFrom(span keys.Span, lostValue func(key []byte, err error) 
 	}
 	defer v.Close()
 	var owner []byte
+	var newest bool
 	last = span.Start
 	for ok := v.it.First(); ok; ok = v.it.Next() {
 		entry, err := parseEntry(v.it.Key())
@@ -84,6 +113,7 @@ func (e *Engine) readFrom(span keys.Span, lostValue func(key []byte, err error) 
 			return last, err
 		}
 		if !bytes.Equal(entry.owner, owner) {
+			newest = true
 			if owner != nil && lostValue == nil {
 				break
 			}
@@ -94,10 +124,10 @@ func (e *Engine) readFrom(span keys.Span, lostValue func(key []byte, err error) 
 		} else if lostValue == nil {
 			continue
 		}
-		if _, err := v.it.ValueAndErr(); err != nil && !lostValue(last, err) {
+		if _, err := v.it.ValueAndErr(); err != nil && !lostValue(Loss{last, timestampOf(v.it.Key()), newest}, err) {
 			return last, err
 		}
-		v.it.err = nil
+		v.it.err, newest = nil, newest && !isVersion(v.it.Key())
 	}
 	return last, v.it.Error()
 }
@@ -134,4 +164,9 @@ func firstAfter(bad []byte, good func([]byte) bool) []byte {
 		}
 	}
 	return nil
+}
+
+// Hides reports whether a span delete has come after a key's version.
+func (t Tombstones) Hides(key []byte, timestamp int64) bool {
+	return !t.visible(key, Version{Timestamp: timestamp, Count: 1}, never).Live()
 }

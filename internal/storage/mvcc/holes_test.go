@@ -15,6 +15,15 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 )
 
+// unreadable returns the holes, and then a span for each key that has lost a value.
+func unreadable(e *Engine, isDamage func(error) bool) ([]keys.Span, error) {
+	holes, losses, err := e.Holes(everything, isDamage)
+	for _, l := range losses {
+		holes = append(holes, keys.Only(l.Key))
+	}
+	return holes, err
+}
+
 func TestBadPagesCostOnlyTheKeysNearThem(t *testing.T) {
 	t.Parallel()
 	eachLayout(t, func(t *testing.T, l layout) {
@@ -36,7 +45,7 @@ func TestBadPagesCostOnlyTheKeysNearThem(t *testing.T) {
 		e = must(Open(disk, "db", Options{Damaged: func(error) {}, Logger: slog.New(slog.DiscardHandler)}))
 		defer e.Close()
 
-		holes := must(e.Holes(everything, pebble.IsCorruptionError))
+		holes := must(unreadable(e, pebble.IsCorruptionError))
 		read, from := 0, []byte(nil)
 		for _, hole := range append(slices.Clone(holes), keys.Span{Start: []byte("z")}) {
 			if between := (keys.Span{Start: from, End: hole.Start}); len(hole.Start) > 0 {
@@ -50,7 +59,7 @@ func TestBadPagesCostOnlyTheKeysNearThem(t *testing.T) {
 		if len(holes) != 3 || read < count*9/10 {
 			t.Errorf("the holes are %v, and %d keys are outside them", holes, read)
 		}
-		if _, err := e.Holes(everything, func(error) bool { return false }); err == nil {
+		if _, err := unreadable(e, func(error) bool { return false }); err == nil {
 			t.Error("an error that is no damage was passed over")
 		}
 	})

@@ -15,7 +15,15 @@ type nonceIndex struct {
 
 // FindNonce returns the timestamp of the version of key, later than after, that
 // has a nonce, or 0.
-func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (found int64, err error) {
+func (b *Batch) FindNonce(key []byte, nonce uint64, after int64) (int64, error) {
+	found, err := b.findNonce(key, nonce, after)
+	if err != nil && b.goesRound(key, err) {
+		return 0, nil
+	}
+	return found, err
+}
+
+func (b *Batch) findNonce(key []byte, nonce uint64, after int64) (found int64, err error) {
 	newest, err := b.newest(key, never)
 	if err != nil || newest.Timestamp <= after || b.inHole(key) {
 		return 0, err

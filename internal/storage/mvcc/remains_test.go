@@ -43,7 +43,7 @@ func TestLostTableCostsRemainsOnlyItsKeys(t *testing.T) {
 		disk := sound.CrashClone(vfs.CrashCloneCfg{})
 		harm(disk)
 		e := must(OpenRemains(disk, "db", Options{}))
-		holes := must(e.Holes(everything, pebble.IsCorruptionError))
+		holes := must(unreadable(e, pebble.IsCorruptionError))
 		if _, err := e.Get([]byte("a"), never, Tombstones{}); !pebble.IsCorruptionError(err) || len(holes) != 1 || holes[0].Contains([]byte("h")) {
 			t.Errorf("%s: the holes are %v, and a read there gave %v", how, holes, err)
 		}
@@ -77,7 +77,7 @@ func TestOneBadPageOfATableCostsASalvageNothing(t *testing.T) {
 		disk := sound.CrashClone(vfs.CrashCloneCfg{})
 		rewrite(t, disk, path, func(b []byte) []byte { b[at] ^= 1; return b })
 		requireWhole := func(e *Engine) {
-			holes := must(e.Holes(everything, pebble.IsCorruptionError))
+			holes := must(unreadable(e, pebble.IsCorruptionError))
 			if v, err := e.Get([]byte("a"), never, Tombstones{}); v == nil || len(holes) > 0 {
 				t.Errorf("with byte %d of %d bad, the holes are %v, and a read gave %v", at, size, holes, err)
 			}
@@ -102,7 +102,7 @@ func TestFailureFromBeforePagesWereRebuiltLeavesNoHole(t *testing.T) {
 		_, _ = e.readFrom(everything, nil) // which outlasts an opening that Pebble had begun meanwhile
 		return true
 	}
-	if holes := must(e.Holes(everything, rebuildAfterAFailure)); len(holes) > 0 {
+	if holes := must(unreadable(e, rebuildAfterAFailure)); len(holes) > 0 {
 		t.Errorf("the holes are %v", holes)
 	}
 }

@@ -493,11 +493,11 @@ func TestValueFileThatIsLostOrSwappedIsFoundAtTheStart(t *testing.T) {
 			t.Errorf("%s: opening gave %v, and proving %v", how, err, unproven)
 		}
 		e := must(OpenRemains(disk, "db", Options{}))
-		holes := must(e.Holes(everything, pebble.IsCorruptionError))
+		holes := must(unreadable(e, pebble.IsCorruptionError))
 		for i := range 1000 {
 			_, err := e.Get(numbered("k", i), never, Tombstones{})
 			inHole := slices.ContainsFunc(holes, func(hole keys.Span) bool { return hole.Contains(numbered("k", i)) })
-			if lost := i%2 == 0; lost != pebble.IsCorruptionError(err) || lost && !inHole || !lost && inHole && i < 2*maxHoles-2 {
+			if lost := i%2 == 0; lost != pebble.IsCorruptionError(err) || lost != inHole {
 				t.Fatalf("%s: key %d gave %v, and is in a hole: %v", how, i, err, inHole)
 			}
 		}

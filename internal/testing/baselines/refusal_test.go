@@ -16,6 +16,7 @@ import (
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
 	"github.com/seamkv/seam/internal/testing/releases"
+	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
@@ -138,4 +139,16 @@ func TestClusterOfAnOlderRelease(t *testing.T) {
 		c.roll(this)
 		c.finish()
 	})
+}
+
+// The command settles a salvage's locks, and an older one would misread them.
+func TestOlderCommandsSalvageNothing(t *testing.T) {
+	c, dir := testcluster.Start(t, testcluster.Config{}), t.TempDir()
+	for _, release := range []string{"0.2", "0.3", "0.4"} {
+		out := shell(t, dir, `! "$OLD" salvage --yes --insecure --to "$PWD/place" --endpoints `+c.Endpoints()[0], "OLD="+program(t, release))
+		if !strings.Contains(out, "too old to salvage") {
+			t.Errorf("the command of %s printed %s", release, out)
+		}
+	}
+	seam(t, c, "", "put", "still", "serving")
 }

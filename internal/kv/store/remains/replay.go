@@ -142,7 +142,11 @@ func (p *replay) goRound(d *Draft, writes *wire.Writes) {
 	if d.Applied == d.recipe.Exact {
 		p.holes = append(p.holes, d.recipe.Holes...)
 		for _, hole := range d.recipe.Holes {
-			p.b.GoRound(hole.Span())
+			if hole.Values {
+				p.b.GoRoundLosses(hole.Span())
+			} else {
+				p.b.GoRound(hole.Span())
+			}
 		}
 	}
 	if len(p.holes) == 0 || writes == nil {
@@ -150,7 +154,7 @@ func (p *replay) goRound(d *Draft, writes *wire.Writes) {
 	}
 	writes.Writes = slices.DeleteFunc(writes.Writes, func(w *seampb.Write) bool {
 		w.Replay = w.Replay || w.Step == nil
-		return w.DeletesSpan() && slices.ContainsFunc(p.holes, func(h *salvage.Hole) bool { return h.Span().Contains(w.Key) })
+		return w.DeletesSpan() && slices.ContainsFunc(p.holes, func(h *salvage.Hole) bool { return !h.Values && h.Span().Contains(w.Key) })
 	})
 }
 
