@@ -38,7 +38,7 @@ var outside = map[string]string{
 	"serve/etcdapi":   "api/seampb client net/certs base/keys base/memory net/rpc base/sleep txn/cell",
 	"serve/publicapi": "api/apipb api/seampb client serve/meter txn/cell net/certs base/keys base/memory net/rpc base/sleep",
 	"api/apipb":       "",
-	"ops/admin":       "api/seampb storage/backup cluster/directory base/hedge membership/inquiry base/keys ops/restore kv/salvage base/sleep",
+	"ops/admin":       "api/seampb storage/backup cluster/directory base/hedge membership/inquiry base/keys ops/restore kv/salvage base/sleep base/version",
 	"ops/restore":     "api/seampb storage/backup base/keys",
 	"ops/audit":       "api/seampb ops/admin base/keys",
 	"serve/console":   "api/seampb ops/admin base/keys",
