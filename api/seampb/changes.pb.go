@@ -36,7 +36,9 @@ type ChangesQuery struct {
 	// Also give what each change replaced. since must not be 0.
 	Previous bool `protobuf:"varint,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	// In place of records, also give the steps of ordered Txns that left no version. They follow their key's versions.
-	Fleeting      bool `protobuf:"varint,5,opt,name=fleeting,proto3" json:"fleeting,omitempty"`
+	Fleeting bool `protobuf:"varint,5,opt,name=fleeting,proto3" json:"fleeting,omitempty"`
+	// Asks what a standby's range has loaded up to the timestamp. The read is then CURRENT and asks for records, and no other range answers it.
+	Standby       bool `protobuf:"varint,6,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *ChangesQuery) GetPrevious() bool {
 func (x *ChangesQuery) GetFleeting() bool {
 	if x != nil {
 		return x.Fleeting
+	}
+	return false
+}
+
+func (x *ChangesQuery) GetStandby() bool {
+	if x != nil {
+		return x.Standby
 	}
 	return false
 }
@@ -394,13 +403,14 @@ var File_api_seampb_changes_proto protoreflect.FileDescriptor
 
 const file_api_seampb_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/changes.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\"\xa5\x01\n" +
+	"\x18api/seampb/changes.proto\x12\aseam.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\"\xbf\x01\n" +
 	"\fChangesQuery\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x10R\x05since\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\bR\arecords\x12-\n" +
 	"\bprogress\x18\x03 \x01(\v2\x11.seam.v1.ProgressR\bprogress\x12\x1a\n" +
 	"\bprevious\x18\x04 \x01(\bR\bprevious\x12\x1a\n" +
-	"\bfleeting\x18\x05 \x01(\bR\bfleeting\":\n" +
+	"\bfleeting\x18\x05 \x01(\bR\bfleeting\x12\x18\n" +
+	"\astandby\x18\x06 \x01(\bR\astandby\":\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xe5\x03\n" +

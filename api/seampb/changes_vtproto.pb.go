@@ -31,6 +31,7 @@ func (m *ChangesQuery) CloneVT() *ChangesQuery {
 	r.Progress = m.Progress.CloneVT()
 	r.Previous = m.Previous
 	r.Fleeting = m.Fleeting
+	r.Standby = m.Standby
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -167,6 +168,9 @@ func (this *ChangesQuery) EqualVT(that *ChangesQuery) bool {
 		return false
 	}
 	if this.Fleeting != that.Fleeting {
+		return false
+	}
+	if this.Standby != that.Standby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -364,6 +368,16 @@ func (m *ChangesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Standby {
+		i--
+		if m.Standby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Fleeting {
 		i--
@@ -705,6 +719,9 @@ func (m *ChangesQuery) SizeVT() (n int) {
 	if m.Fleeting {
 		n += 2
 	}
+	if m.Standby {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -953,6 +970,26 @@ func (m *ChangesQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fleeting = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Standby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1774,6 +1811,26 @@ func (m *ChangesQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Fleeting = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Standby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

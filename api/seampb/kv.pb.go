@@ -1481,7 +1481,9 @@ type Read struct {
 	// If the span goes on past the range of its key, the answer has no items, and resume is that range's end.
 	Reverse bool `protobuf:"varint,480,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// Has a DIGEST also read the old versions and records that a snapshot would need, so that it fails if any is damaged.
-	Thorough      bool          `protobuf:"varint,481,opt,name=thorough,proto3" json:"thorough,omitempty"`
+	Thorough bool `protobuf:"varint,481,opt,name=thorough,proto3" json:"thorough,omitempty"`
+	// A range that is closed for a restore refuses even a BOUNDS that has this.
+	IfOpen        bool          `protobuf:"varint,482,opt,name=if_open,json=ifOpen,proto3" json:"if_open,omitempty"`
 	Changes       *ChangesQuery `protobuf:"bytes,300,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1646,6 +1648,13 @@ func (x *Read) GetReverse() bool {
 func (x *Read) GetThorough() bool {
 	if x != nil {
 		return x.Thorough
+	}
+	return false
+}
+
+func (x *Read) GetIfOpen() bool {
+	if x != nil {
+		return x.IfOpen
 	}
 	return false
 }
@@ -3661,7 +3670,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05TOUCH\x10\x05B\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
-	"\b_ceiling\"\xeb\x05\n" +
+	"\b_ceiling\"\x85\x06\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -3682,7 +3691,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"not_before\x18Q \x01(\x10R\tnotBefore\x12!\n" +
 	"\fif_unchanged\x18R \x01(\bR\vifUnchanged\x12\x19\n" +
 	"\areverse\x18\xe0\x03 \x01(\bR\areverse\x12\x1b\n" +
-	"\bthorough\x18\xe1\x03 \x01(\bR\bthorough\x120\n" +
+	"\bthorough\x18\xe1\x03 \x01(\bR\bthorough\x12\x18\n" +
+	"\aif_open\x18\xe2\x03 \x01(\bR\x06ifOpen\x120\n" +
 	"\achanges\x18\xac\x02 \x01(\v2\x15.seam.v1.ChangesQueryR\achanges\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +

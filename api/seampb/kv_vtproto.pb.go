@@ -339,6 +339,7 @@ func (m *Read) CloneVT() *Read {
 	r.IfUnchanged = m.IfUnchanged
 	r.Reverse = m.Reverse
 	r.Thorough = m.Thorough
+	r.IfOpen = m.IfOpen
 	r.Changes = m.Changes.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1393,6 +1394,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.Thorough != that.Thorough {
+		return false
+	}
+	if this.IfOpen != that.IfOpen {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3178,6 +3182,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfOpen {
+		i--
+		if m.IfOpen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Thorough {
 		i--
@@ -5655,6 +5671,9 @@ func (m *Read) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Thorough {
+		n += 3
+	}
+	if m.IfOpen {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9020,6 +9039,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Thorough = bool(v != 0)
+		case 482:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfOpen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfOpen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16394,6 +16433,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Thorough = bool(v != 0)
+		case 482:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfOpen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfOpen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -179,7 +179,7 @@ type Load struct {
 	// Unless it is 0, the load is of a standby's round up to this time (R78). A version whose count is 0 is then a deletion.
 	Through int64 `protobuf:"fixed64,4,opt,name=through,proto3" json:"through,omitempty"`
 	// The versions are all that have a value then, from the write's key up to end. The range deletes the others.
-	// If there are many it stops early, and the response's resume says where.
+	// If there are many it stops early, and the response's resume says where. Only release 0.4 sends this.
 	Sweep         bool   `protobuf:"varint,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	End           []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -346,7 +346,7 @@ type RestoreStep struct {
 	Backup uint64                 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// LOADING, and a standby's REVIEW: no timestamp in the backup is later.
 	Latest int64 `protobuf:"fixed64,3,opt,name=latest,proto3" json:"latest,omitempty"`
-	// LOADED, and a standby's REVIEW: as the backup has them for the span. A range that reaches beyond the RangeOp's key or boundary stays as it is.
+	// LOADED, and a standby's REVIEW: as the backup has them for the span. A range that is loading, and reaches beyond the RangeOp's key or boundary, stays as it is.
 	RequestThreshold int64 `protobuf:"fixed64,4,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
 	CallThreshold    int64 `protobuf:"fixed64,5,opt,name=call_threshold,json=callThreshold,proto3" json:"call_threshold,omitempty"`
 	DatedThreshold   int64 `protobuf:"fixed64,6,opt,name=dated_threshold,json=datedThreshold,proto3" json:"dated_threshold,omitempty"`

@@ -552,9 +552,11 @@ func (x *AuditTrailResponse) GetSilent() []string {
 }
 
 type ImportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Records       []*SystemRecord        `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Nonce   uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Records []*SystemRecord        `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// The cluster is to be a standby.
+	Follows       bool `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *ImportRequest) GetRecords() []*SystemRecord {
 	return nil
 }
 
+func (x *ImportRequest) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
 var File_api_seampb_system_proto protoreflect.FileDescriptor
 
 const file_api_seampb_system_proto_rawDesc = "" +
@@ -641,10 +650,11 @@ const file_api_seampb_system_proto_rawDesc = "" +
 	"\x11AuditTrailRequest\"[\n" +
 	"\x12AuditTrailResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.seam.v1.AuditEntryR\aentries\x12\x16\n" +
-	"\x06silent\x18\x02 \x03(\tR\x06silent\"V\n" +
+	"\x06silent\x18\x02 \x03(\tR\x06silent\"p\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12/\n" +
-	"\arecords\x18\x02 \x03(\v2\x15.seam.v1.SystemRecordR\arecords2\xf4\x04\n" +
+	"\arecords\x18\x02 \x03(\v2\x15.seam.v1.SystemRecordR\arecords\x12\x18\n" +
+	"\afollows\x18\x03 \x01(\bR\afollows2\xf4\x04\n" +
 	"\x06System\x12D\n" +
 	"\vGetSettings\x12\x1b.seam.v1.GetSettingsRequest\x1a\x18.seam.v1.ClusterSettings\x12J\n" +
 	"\x0eChangeSettings\x12\x1e.seam.v1.ChangeSettingsRequest\x1a\x18.seam.v1.ClusterSettings\x129\n" +

@@ -1176,7 +1176,10 @@ type Standby struct {
 	Reached int64 `protobuf:"fixed64,10,opt,name=reached,proto3" json:"reached,omitempty"`
 	Lead    int64 `protobuf:"varint,11,opt,name=lead,proto3" json:"lead,omitempty"`
 	// Why the last round failed.
-	Error         string `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
+	// Unless it is 0, the round to this time cannot make the standby equal to its backup. It has found a difference in this place.
+	Unequal       int64  `protobuf:"fixed64,13,opt,name=unequal,proto3" json:"unequal,omitempty"`
+	Difference    string `protobuf:"bytes,14,opt,name=difference,proto3" json:"difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1295,6 +1298,99 @@ func (x *Standby) GetError() string {
 	return ""
 }
 
+func (x *Standby) GetUnequal() int64 {
+	if x != nil {
+		return x.Unequal
+	}
+	return 0
+}
+
+func (x *Standby) GetDifference() string {
+	if x != nil {
+		return x.Difference
+	}
+	return ""
+}
+
+// Followed is the record "followed": what a restore or a standby's round must leave as it is. Release 0.4 reads it as a SystemStatus.
+type Followed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster is a standby, or is being loaded as one. These are the other cluster's, as it last took them.
+	Follows  bool      `protobuf:"varint,800,opt,name=follows,proto3" json:"follows,omitempty"`
+	Settings []string  `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
+	Policies []*Policy `protobuf:"bytes,280,rep,name=policies,proto3" json:"policies,omitempty"`
+	// The names of the settings that are its own, and the spans of the policies. A field of one is its own if it is not 0 here.
+	OwnSettings   []string  `protobuf:"bytes,801,rep,name=own_settings,json=ownSettings,proto3" json:"own_settings,omitempty"`
+	OwnPolicies   []*Policy `protobuf:"bytes,802,rep,name=own_policies,json=ownPolicies,proto3" json:"own_policies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Followed) Reset() {
+	*x = Followed{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Followed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Followed) ProtoMessage() {}
+
+func (x *Followed) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Followed.ProtoReflect.Descriptor instead.
+func (*Followed) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Followed) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+func (x *Followed) GetSettings() []string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Followed) GetPolicies() []*Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *Followed) GetOwnSettings() []string {
+	if x != nil {
+		return x.OwnSettings
+	}
+	return nil
+}
+
+func (x *Followed) GetOwnPolicies() []*Policy {
+	if x != nil {
+		return x.OwnPolicies
+	}
+	return nil
+}
+
 // AuditEntry is a record under "audit/".
 type AuditEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1313,7 +1409,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1421,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1434,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -1394,7 +1490,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1502,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1515,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Actor) GetName() string {
@@ -1448,7 +1544,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1556,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1569,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -1515,7 +1611,7 @@ type SystemStatus struct {
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1623,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1636,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -1607,7 +1703,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[19]
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1715,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[19]
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1770,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1782,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1825,7 @@ type Ages_Span struct {
 
 func (x *Ages_Span) Reset() {
 	*x = Ages_Span{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	mi := &file_api_seampb_system_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1837,7 @@ func (x *Ages_Span) String() string {
 func (*Ages_Span) ProtoMessage() {}
 
 func (x *Ages_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	mi := &file_api_seampb_system_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1891,7 @@ type Ages_Mark struct {
 
 func (x *Ages_Mark) Reset() {
 	*x = Ages_Mark{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[22]
+	mi := &file_api_seampb_system_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1903,7 @@ func (x *Ages_Mark) String() string {
 func (*Ages_Mark) ProtoMessage() {}
 
 func (x *Ages_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[22]
+	mi := &file_api_seampb_system_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2049,7 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\rR\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\x8c\x03\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\xc6\x03\n" +
 	"\aStandby\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.seam.v1.Standby.StateR\x05state\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
@@ -1967,12 +2063,22 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\areached\x18\n" +
 	" \x01(\x10R\areached\x12\x12\n" +
 	"\x04lead\x18\v \x01(\x03R\x04lead\x12\x14\n" +
-	"\x05error\x18\f \x01(\tR\x05error\"/\n" +
+	"\x05error\x18\f \x01(\tR\x05error\x12\x18\n" +
+	"\aunequal\x18\r \x01(\x10R\aunequal\x12\x1e\n" +
+	"\n" +
+	"difference\x18\x0e \x01(\tR\n" +
+	"difference\"/\n" +
 	"\x05State\x12\r\n" +
 	"\tFOLLOWING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\n" +
 	"\n" +
-	"\x06OPENED\x10\x02\"\x88\x01\n" +
+	"\x06OPENED\x10\x02\"\xc8\x01\n" +
+	"\bFollowed\x12\x19\n" +
+	"\afollows\x18\xa0\x06 \x01(\bR\afollows\x12\x1a\n" +
+	"\bsettings\x18\x01 \x03(\tR\bsettings\x12,\n" +
+	"\bpolicies\x18\x98\x02 \x03(\v2\x0f.seam.v1.PolicyR\bpolicies\x12\"\n" +
+	"\fown_settings\x18\xa1\x06 \x03(\tR\vownSettings\x123\n" +
+	"\fown_policies\x18\xa2\x06 \x03(\v2\x0f.seam.v1.PolicyR\vownPolicies\"\x88\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x0e\n" +
@@ -2011,7 +2117,7 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_system_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_seampb_system_records_proto_goTypes = []any{
 	(Standby_State)(0),        // 0: seam.v1.Standby.State
 	(*SystemRecord)(nil),      // 1: seam.v1.SystemRecord
@@ -2029,21 +2135,22 @@ var file_api_seampb_system_records_proto_goTypes = []any{
 	(*Encryption)(nil),        // 13: seam.v1.Encryption
 	(*BackupRound)(nil),       // 14: seam.v1.BackupRound
 	(*Standby)(nil),           // 15: seam.v1.Standby
-	(*AuditEntry)(nil),        // 16: seam.v1.AuditEntry
-	(*Actor)(nil),             // 17: seam.v1.Actor
-	(*SpanDelete)(nil),        // 18: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 19: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 20: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 21: seam.v1.SystemUpdate.Trim
-	(*Ages_Span)(nil),         // 22: seam.v1.Ages.Span
-	(*Ages_Mark)(nil),         // 23: seam.v1.Ages.Mark
+	(*Followed)(nil),          // 16: seam.v1.Followed
+	(*AuditEntry)(nil),        // 17: seam.v1.AuditEntry
+	(*Actor)(nil),             // 18: seam.v1.Actor
+	(*SpanDelete)(nil),        // 19: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 20: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 21: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 22: seam.v1.SystemUpdate.Trim
+	(*Ages_Span)(nil),         // 23: seam.v1.Ages.Span
+	(*Ages_Mark)(nil),         // 24: seam.v1.Ages.Mark
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
 	3,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	20, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	21, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	21, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	22, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
 	6,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
-	22, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
+	23, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
 	10, // 5: seam.v1.Pins.pins:type_name -> seam.v1.Pin
 	9,  // 6: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
 	12, // 7: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
@@ -2052,17 +2159,19 @@ var file_api_seampb_system_records_proto_depIdxs = []int32{
 	9,  // 10: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
 	13, // 11: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
 	0,  // 12: seam.v1.Standby.state:type_name -> seam.v1.Standby.State
-	10, // 13: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	12, // 14: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
-	6,  // 15: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	9,  // 16: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
-	15, // 17: seam.v1.SystemStatus.standby:type_name -> seam.v1.Standby
-	23, // 18: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 13: seam.v1.Followed.policies:type_name -> seam.v1.Policy
+	6,  // 14: seam.v1.Followed.own_policies:type_name -> seam.v1.Policy
+	10, // 15: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	12, // 16: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	6,  // 17: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	9,  // 18: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
+	15, // 19: seam.v1.SystemStatus.standby:type_name -> seam.v1.Standby
+	24, // 20: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -2070,14 +2179,14 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

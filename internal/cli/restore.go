@@ -288,6 +288,7 @@ func toLeaders(c *client.Client) restore.Send {
 // load runs a restore of the files that some loaders have found.
 func (s *session) load(ctx context.Context, send restore.Send, loaders *admin.Loaders, o restoreOptions) (restore.Config, *backup.Count, error) {
 	m, steps := loaders.Manifest, s.steps()
+	loaders.Follows = o.follow
 	cfg := restore.Config{
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
 		Now: time.Now().UnixNano(), Reached: loaders.Reached, Lead: loaders.Lead, Nodes: loaders, Standby: o.follow,

@@ -85,7 +85,7 @@ func (s *session) newFollower(ctx context.Context, c *client.Client, from string
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{nodes: nodes, Standby: &restore.Standby{Send: toLeaders(c), Source: nodes, Parallel: nodes.Parallel(), Now: c.Now}}
+	f := &follower{nodes: nodes, Standby: &restore.Standby{Send: toLeaders(c), Source: nodes, Parallel: nodes.Parallel()}}
 	f.CheckFork = func(fork backup.Fork) error {
 		if fork == 0 || o.pastFork {
 			return nil
@@ -107,6 +107,8 @@ func (f *follower) step(ctx context.Context) error {
 		f.refused, f.failure = 0, nil
 	case f.Read(ctx) == nil && !f.Record.Follows():
 		return nil
+	case differs(err):
+		return err
 	case !whole:
 		f.failure = err
 	}
@@ -117,6 +119,11 @@ func (f *follower) step(ctx context.Context) error {
 		sleep.For(ctx, lookEvery<<min(f.refused/roundTries, 4))
 	}
 	return cmp.Or(ctx.Err(), f.failure)
+}
+
+func differs(err error) bool {
+	_, found := errors.AsType[restore.Difference](err)
+	return found
 }
 
 // follow is "seam restore --follow".
@@ -149,7 +156,9 @@ func (s *session) follow(ctx context.Context, c *client.Client, from string, o r
 			return fmt.Errorf("%w; the standby is at %s, and goes on when you run the command again", ctx.Err(), clockTime(f.Record.Through))
 		case err == nil:
 			worked, said = true, ""
-			steps.say(fmt.Sprintf("following: as of %s, %v ago", clockTime(f.Record.Through), time.Duration(max(f.Now()-f.Record.Through, 0)).Round(100*time.Millisecond)))
+			steps.say(fmt.Sprintf("following: as of %s, %v ago", clockTime(f.Record.Through), time.Duration(max(c.Now()-f.Record.Through, 0)).Round(100*time.Millisecond)))
+		case differs(err):
+			return err
 		case !worked && f.refused > roundTries: // the command itself may be wrong
 			return err
 		case (worked || f.refused == 0) && err.Error() != said:
@@ -162,7 +171,7 @@ func (s *session) follow(ctx context.Context, c *client.Client, from string, o r
 	}
 	steps.bar.clear()
 	// The opening may have been interrupted, and this command reports only what is so.
-	if err := f.Open(ctx); err != nil {
+	if err := f.Open(ctx, time.Now().UnixNano()); err != nil {
 		return fmt.Errorf(`the standby is being opened, and follows no more: %w`, err)
 	}
 	return s.printOpened(ctx, f)
@@ -205,40 +214,54 @@ func (s *session) openStandby(ctx context.Context, c *client.Client, o restoreOp
 			fmt.Fprintf(s.err, "still applying what %s has after %s; if that place is lost, interrupt this and pass --as-it-is\n", f.From, clockTime(reached))
 		})
 		err := f.catchUp(ctx)
-		if slow.Stop(); err != nil {
+		slow.Stop()
+		if differs(err) {
+			return true, fmt.Errorf("%w, or restore the backup into a new cluster. To open this one with what it had at %s, pass --as-it-is", err, clockTime(f.Record.Through))
+		} else if err != nil {
 			return true, fmt.Errorf("the standby is still closed, since its place may have more than it has applied: %w; to give up the writes after %s, pass --as-it-is",
 				err, clockTime(f.Record.Through))
 		}
 	}
-	if err := f.Open(ctx); err != nil {
+	if err := f.Open(ctx, time.Now().UnixNano()); err != nil {
 		return true, fmt.Errorf("%w; run the command again to go on", err)
+	}
+	if f.Record.Unequal != 0 {
+		fmt.Fprintf(s.err, "warning: the standby differs from its later backup in %s, and may have wrong values\n", f.Record.Difference)
 	}
 	const lookWithin = 3 * time.Second // the place may be lost
 	soon, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
-	if later, err := f.nodes.Next(soon, f.Record, restore.Want{Since: f.Record.Through}); err == nil && later.Latest > f.Record.Through {
+	if later, err := f.nodes.Survey(soon, f.Record); err == nil && later.Latest > f.Record.Through {
 		fmt.Fprintf(s.err, "warning: the place has backups up to %s, so the old cluster went on after this one's time: stop its nodes if they still run\n", clockTime(later.Latest))
 	}
 	_ = f.nodes.Release(soon, f.Record) // it lapses anyway
 	return true, s.printOpened(ctx, f)
 }
 
-// catchUp returns once the standby has all that the place had when it was called.
+// catchUp returns once the standby has all that the place had when it was called. It looks there itself, so no clock decides.
+// A command that follows may apply the rounds, and then this one needs no identity.
 func (f *follower) catchUp(ctx context.Context) error {
-	began, target := f.Now(), int64(0)
-	for movedAt := time.Now(); f.Record.Follows() && f.Record.Checked < began && (target == 0 || f.Record.Through < target); {
-		was := f.Record
-		err := f.step(ctx)
-		if err == nil {
-			target = cmp.Or(target, f.Latest)
-		}
-		if !f.Record.At(was) {
-			movedAt = time.Now()
-		} else if err != nil && f.Record.Checked < began && (ctx.Err() != nil || time.Since(movedAt) > openPatience) {
+	if !f.Record.Follows() {
+		return nil
+	}
+	place, err := f.nodes.Survey(ctx, f.Record)
+	for began := time.Now(); err != nil; place, err = f.nodes.Survey(ctx, f.Record) {
+		if time.Since(began) > openPatience || !sleep.For(ctx, lookEvery) {
 			return err
 		}
 	}
-	return nil
+	for movedAt := time.Now(); f.Record.Follows() && f.Record.Through < place.Latest; {
+		was := f.Record
+		switch err := f.step(ctx); {
+		case differs(err), ctx.Err() != nil:
+			return cmp.Or(err, ctx.Err())
+		case !f.Record.At(was):
+			movedAt = time.Now()
+		case time.Since(movedAt) > openPatience:
+			return cmp.Or(err, fmt.Errorf("one node sees a backup of %s there, and the others do not", clockTime(place.Latest)))
+		}
+	}
+	return f.CheckFork(place.Fork.Before(f.Record.Through))
 }
 
 func (s *session) printOpened(ctx context.Context, f *follower) (err error) {

@@ -14,9 +14,9 @@ func AsAdmin(ctx context.Context) context.Context { return context.WithValue(ctx
 
 func isAdmin(ctx context.Context) bool { return ctx.Value(adminKey{}) != nil }
 
-// AskLeader is for Seam's own commands. It takes a range operation or a load to the leader of its key's range.
+// AskLeader is for Seam's own commands. It takes a range operation, a load or a read to the leader of its key's range.
 func (c *Client) AskLeader(ctx context.Context, req *seampb.Request) (*seampb.Response, error) {
 	k := c.newCall(ctx)
-	k.req.RangeOp, k.req.Write, k.target = req.RangeOp, req.Write, target{leader: true}
+	k.req.RangeOp, k.req.Write, k.req.Read, k.target = req.RangeOp, req.Write, req.Read, target{leader: true}
 	return k.wait()
 }

@@ -181,7 +181,18 @@ func (s *restoreService) Verify(ctx context.Context, req *restore.Request) (coun
 }
 
 func (s *restoreService) Load(ctx context.Context, req *restore.Request) (*restore.Response, error) {
-	return &restore.Response{}, s.with(ctx, req, func(l foundImage, span keys.Span) error { return l.Load(ctx, span) })
+	resp := new(restore.Response)
+	return resp, s.with(ctx, req, func(l foundImage, span keys.Span) error {
+		err := l.Load(ctx, span)
+		found, differs := errors.AsType[restore.Difference](err)
+		if l.Whole {
+			resp.Difference = new(string(found))
+		}
+		if differs {
+			return nil
+		}
+		return err
+	})
 }
 
 func (s *restoreService) Prospect(ctx context.Context, req *restore.Request) (*restore.Use, error) {

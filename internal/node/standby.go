@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/storage/backup"
 )
 
 // round finds a standby's. A request with no backup asks what there is, and any other loads a part of that.
@@ -14,6 +15,14 @@ func (s *restoreService) round(ctx context.Context, run *restoreRun, req *restor
 	want := restore.Want{Since: req.Since, At: req.At, Whole: req.Whole}
 	bucket, err := run.open(req)
 	if err != nil {
+		return l, err
+	}
+	if req.Survey {
+		tail, err := backup.ReadTail(ctx, bucket, req.Since)
+		if err == nil {
+			l.Latest = tail.Latest()
+			l.Fork, err = backup.ReadFork(ctx, bucket)
+		}
 		return l, err
 	}
 	if req.Backup == 0 {
@@ -29,7 +38,7 @@ func (s *restoreService) round(ctx context.Context, run *restoreRun, req *restor
 		found, _, err := restore.FindRound(ctx, bucket, want)
 		if err != nil {
 			return l, err
-		} else if found.Whole != want.Whole {
+		} else if found.Whole != want.Whole || found.Through != want.At {
 			return l, errors.New("this node does not see the round's manifests; every node must see the same files there")
 		}
 		run.want, run.round = want, found

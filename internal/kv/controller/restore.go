@@ -40,7 +40,7 @@ func (ctl *Controller) Restore(op *seampb.RangeOp) (*seampb.RestoreStatus, error
 	case step != nil && state.RaisesFloor(step.Phase, step.Backup, step.Through):
 		next := state.Restoration.CloneVT()
 		next.Floor = step.Through
-		ctl.propose(&wire.Change{Restore: &wire.Restore{Next: next, Thresholds: &wire.Thresholds{}}})
+		ctl.propose(&wire.Change{Restore: &wire.Restore{Next: next, Thresholds: &wire.Thresholds{Dated: step.DatedThreshold, Doubt: step.Doubt, Intact: step.Intact}}})
 	case step == nil, !state.MayEnter(step.Phase, step.Backup), !ctl.suitsStandby(step),
 		status.Occupied && step.Phase != seampb.Restoration_NONE,
 		step.Phase == seampb.Restoration_LOADED && !within:

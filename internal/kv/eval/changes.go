@@ -124,8 +124,10 @@ func committedAt(r mvcc.Record) (int64, error) {
 
 func validateChanges(r *seampb.Read) *seampb.Error {
 	switch q := r.Changes; {
-	case q == nil || r.Shape != seampb.Read_CHANGES && r.Shape != seampb.Read_IDLE || r.Mode != seampb.Read_AT || r.Relay || r.Fix != nil || r.IfUnchanged:
+	case q == nil || r.Shape != seampb.Read_CHANGES && r.Shape != seampb.Read_IDLE || r.Mode != seampb.Read_AT && !q.Standby || r.Relay || r.Fix != nil || r.IfUnchanged:
 		return invalid("a read of changes has their shape, a query and a timestamp, and no other option")
+	case q.Standby && (r.Shape != seampb.Read_CHANGES || r.Mode != seampb.Read_CURRENT || !q.Records || q.Since != 0):
+		return invalid("a read of what a standby has loaded is current, and asks for all keys and records")
 	case q.Since < 0 || q.Since > r.Timestamp || r.Timestamp > maxBorn:
 		return invalid("the changes since %d and through %d are those of no period", q.Since, r.Timestamp)
 	case q.Previous && q.Since == 0:

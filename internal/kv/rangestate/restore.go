@@ -62,7 +62,9 @@ func (s State) WhyClosed(r *seampb.Request) string {
 	switch load := r.Write.Kind() == seampb.LoadWrite; {
 	case load && !s.Takes(r.Write):
 		return "it is not being loaded from this backup"
-	case load, !s.Restoring(), r.RangeOp != nil, r.Read.GetShape() == seampb.Read_BOUNDS && r.Read.Fix == nil:
+	case r.Read.GetChanges().GetStandby() && !s.Following():
+		return "it is no standby's"
+	case load, !s.Restoring(), r.RangeOp != nil, r.Read.GetChanges().GetStandby(), r.Read.GetShape() == seampb.Read_BOUNDS && r.Read.Fix == nil && !r.Read.IfOpen:
 		return ""
 	case r.Admin && r.Read.GetThorough() && r.Read.Shape == seampb.Read_DIGEST: // a damaged store waits for it
 		return ""

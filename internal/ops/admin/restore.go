@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +30,8 @@ const (
 	// spreadPatience is how long ranges may fail to get more even before they are loaded where they are.
 	spreadPatience = 4 * time.Second
 	restorePause   = 200 * time.Millisecond
+	// So many nodes try work that the files fail. One that has failed where another has not gets no more for blindFor.
+	nodesPerPart, blindFor = 3, time.Minute
 )
 
 // Loaders is restore.Files on a cluster's nodes. Work that one of them fails to finish goes to another.
@@ -40,28 +45,27 @@ type Loaders struct {
 	Cluster     string
 	Addresses   []string
 	Authorities [][]byte
+	// Follows is to be set if it is to be a standby.
+	Follows bool
 
-	client *Client
-	// lifetime bounds the wait for a node that has failed.
-	lifetime    context.Context
+	client      *Client
 	from        string
 	identities  []string
 	at, base    int64
 	backup, run uint64
 	// These are set for a standby's round.
-	since int64
-	whole bool
-	// idle has a node's address once for each more piece of work that it can take.
-	idle chan string
+	since         int64
+	whole, survey bool
+	turns         *turns
 }
 
-// newLoaders also returns the nodes that are live.
-func (c *Client) newLoaders(ctx context.Context, from string, identities []string) (_ *Loaders, live []string, _ error) {
+// newLoaders works until ctx ends. It also returns the nodes that are live. Unless cluster is given, it takes the one that answers.
+func (c *Client) newLoaders(ctx context.Context, cluster string, run uint64, from string, identities []string) (_ *Loaders, live []string, _ error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	l := &Loaders{Cluster: status.Cluster, client: c, lifetime: ctx, from: from, identities: identities, run: rand.Uint64(), idle: make(chan string, loadsAtOnce*len(status.Nodes))}
+	l := &Loaders{Cluster: cmp.Or(cluster, status.Cluster), client: c, from: from, identities: identities, run: run}
 	for _, n := range status.Nodes {
 		if n.Addr == "" || n.State == seampb.NodeStatus_GONE {
 			continue
@@ -70,15 +74,18 @@ func (c *Client) newLoaders(ctx context.Context, from string, identities []strin
 			live = append(live, n.Addr)
 		}
 	}
-	for i := range l.Parallel() {
-		l.idle <- l.Addresses[i%len(l.Addresses)]
+	l.turns = newTurns(ctx, l.Addresses, func(addr string) bool { return !MayPass(l.ping(ctx, addr)) })
+	for _, addr := range l.Addresses {
+		if !slices.Contains(live, addr) {
+			l.turns.bench(addr, 0)
+		}
 	}
 	return l, live, nil
 }
 
 // FindLoaders outlines what a place holds for a time, or for its latest if that is 0. Every node that answers must see the same.
 func (c *Client) FindLoaders(ctx context.Context, from string, at int64, identities ...string) (*Loaders, error) {
-	l, live, err := c.newLoaders(ctx, from, identities)
+	l, live, err := c.newLoaders(ctx, "", rand.Uint64(), from, identities)
 	if err != nil {
 		return nil, err
 	}
@@ -127,8 +134,15 @@ func (l *Loaders) Verify(ctx context.Context, span keys.Span) (*backup.Count, er
 
 // Load has some node load a span.
 func (l *Loaders) Load(ctx context.Context, span keys.Span) error {
-	_, err := onSomeNode(ctx, l, restore.RestoreClient.Load, span)
-	return err
+	switch resp, err := onSomeNode(ctx, l, restore.RestoreClient.Load, span); {
+	case err != nil:
+		return err
+	case l.whole && resp.Difference == nil:
+		return errors.New("a node of release 0.4 cannot compare the standby with a full backup: upgrade the standby's nodes")
+	case resp.GetDifference() != "":
+		return restore.Difference(resp.GetDifference())
+	}
+	return nil
 }
 
 type loaderMethod[T any] = func(restore.RestoreClient, context.Context, *restore.Request, ...grpc.CallOption) (T, error)
@@ -136,23 +150,45 @@ type loaderMethod[T any] = func(restore.RestoreClient, context.Context, *restore
 func onSomeNode[T any](ctx context.Context, l *Loaders, method loaderMethod[T], span keys.Span) (result T, _ error) {
 	why := "no node is free"
 	err := persist(ctx, func(ctx context.Context) (err error) {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(RestorePatience):
+		addr := l.turns.take(ctx, RestorePatience)
+		if addr == "" {
 			if _, err := l.client.Status(ctx); err != nil {
-				return fmt.Errorf("no node answers: %v", err)
+				return cmp.Or(ctx.Err(), fmt.Errorf("no node answers: %v", err))
 			}
 			return &Error{"the cluster", codes.Unavailable, why}
-		case addr := <-l.idle:
-			if result, err = onNode(ctx, l, addr, method, span); err != nil {
-				why = "no node is free, and one has failed: " + err.Error()
-			}
-			go l.release(addr, MayPass(err))
-			return err
 		}
+		defer l.turns.giveBack(addr)
+		result, err = onNode(ctx, l, addr, method, span)
+		if MayPass(err) {
+			why = "no node is free, and one has failed: " + err.Error()
+			l.turns.bench(addr, restorePause)
+		} else if Code(err) == codes.FailedPrecondition {
+			result, err = onOtherNodes(ctx, l, addr, err, method, span)
+		}
+		return err
 	})
 	return result, err
+}
+
+// onOtherNodes follows a failure of the files, since a node may have lost its mount, or see an old copy. It returns that failure if the others fail too.
+func onOtherNodes[T any](ctx context.Context, l *Loaders, first string, failure error, method loaderMethod[T], span keys.Span) (none T, _ error) {
+	others := slices.DeleteFunc(l.turns.unbenched(l.Addresses), func(addr string) bool { return addr == first })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	blind := []string{first}
+	for _, addr := range others[:min(len(others), nodesPerPart-1)] {
+		switch result, err := onNode(ctx, l, addr, method, span); {
+		case err == nil:
+			for _, addr := range blind {
+				l.turns.bench(addr, blindFor)
+			}
+			return result, nil
+		case MayPass(err):
+			l.turns.bench(addr, restorePause)
+		default:
+			blind = append(blind, addr)
+		}
+	}
+	return none, failure
 }
 
 // onNode waits for as long as the node answers pings.
@@ -167,21 +203,14 @@ func onNode[T any](ctx context.Context, l *Loaders, addr string, method loaderMe
 		}
 	}()
 	req := &restore.Request{
-		Cluster: l.Cluster, From: l.from, Identities: l.identities, At: l.at, Backup: l.backup, Run: l.run, Start: span.Start, End: span.End, Since: l.since, Whole: l.whole,
+		Cluster: l.Cluster, From: l.from, Identities: l.identities, At: l.at, Backup: l.backup, Run: l.run, Start: span.Start, End: span.End,
+		Since: l.since, Whole: l.whole, Survey: l.survey,
 	}
 	result, err := call(l.client, addr, func(conn *grpc.ClientConn) (T, error) { return method(restore.NewRestoreClient(conn), working, req) })
 	if err != nil && working.Err() != nil {
 		err = context.Cause(working)
 	}
 	return result, err
-}
-
-// release gives a node that has failed no more work until it answers.
-func (l *Loaders) release(addr string, failed bool) {
-	for failed && sleep.For(l.lifetime, restorePause) {
-		failed = MayPass(l.ping(l.lifetime, addr))
-	}
-	l.idle <- addr
 }
 
 // persist repeats fn through failures that may pass, for RestorePatience from the first.
@@ -216,8 +245,8 @@ func (l *Loaders) Prepare(ctx context.Context) error {
 func (l *Loaders) importSystem(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, RestorePatience)
 	defer cancel()
-	if len(l.Manifest.System) > 0 {
-		_, err = System(ctx, l.client, seampb.SystemClient.Import, &seampb.ImportRequest{Nonce: l.backup, Records: l.Manifest.System})
+	if len(l.Manifest.System) > 0 || l.Follows {
+		_, err = System(ctx, l.client, seampb.SystemClient.Import, &seampb.ImportRequest{Nonce: l.backup, Records: l.Manifest.System, Follows: l.Follows})
 	}
 	return err
 }

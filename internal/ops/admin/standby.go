@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -12,8 +15,12 @@ import (
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
-// renewEvery is how often a standby looks which nodes there are, and moves its hold.
-const renewEvery = time.Minute
+const (
+	// renewEvery is how often a standby looks which nodes there are, and moves its hold.
+	renewEvery = time.Minute
+	// surveyPatience is how long the other nodes have to look at the place, once one has.
+	surveyPatience = 2 * time.Second
+)
 
 // Standby is restore.Source on a cluster's nodes. It is not safe for concurrent use.
 type Standby struct {
@@ -26,6 +33,8 @@ type Standby struct {
 	identities []string
 	lifetime   context.Context
 	nodes      *Loaders
+	cluster    string
+	run        uint64
 	// retire ends the wait for those of them that have failed.
 	retire          func()
 	foundAt, heldAt time.Time
@@ -33,7 +42,7 @@ type Standby struct {
 
 // Standby works until ctx ends.
 func (c *Client) Standby(ctx context.Context, from string, identities []string) (*Standby, error) {
-	s := &Standby{From: from, Unheld: func(error) {}, client: c, identities: identities, lifetime: ctx, retire: func() {}}
+	s := &Standby{From: from, Unheld: func(error) {}, client: c, identities: identities, lifetime: ctx, run: rand.Uint64(), retire: func() {}}
 	return s, s.findNodes()
 }
 
@@ -43,20 +52,18 @@ func (s *Standby) findNodes() error {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(s.lifetime)
-	nodes, _, err := s.client.newLoaders(ctx, s.From, s.identities)
+	nodes, _, err := s.client.newLoaders(ctx, s.cluster, s.run, s.From, s.identities)
 	if err != nil {
 		cancel()
 		return err
 	}
-	if s.retire(); s.nodes != nil {
-		nodes.Cluster, nodes.run = s.nodes.Cluster, s.nodes.run
-	}
-	s.nodes, s.retire, s.foundAt = nodes, cancel, time.Now()
+	s.retire()
+	s.nodes, s.cluster, s.retire, s.foundAt = nodes, nodes.Cluster, cancel, time.Now()
 	return nil
 }
 
 // Cluster returns the standby's ID.
-func (s *Standby) Cluster() string { return s.nodes.Cluster }
+func (s *Standby) Cluster() string { return s.cluster }
 
 // Parallel is as for Loaders.
 func (s *Standby) Parallel() int { return s.nodes.Parallel() }
@@ -89,6 +96,44 @@ func (s *Standby) Next(ctx context.Context, record *seampb.Standby, w restore.Wa
 		s.Unheld(s.client.Hold(ctx, l.hold()))
 	}
 	return restore.Round{Outline: d.Manifest, Reach: backup.Reach{Latest: d.Reached, Lead: time.Duration(d.Lead), Fork: backup.Fork(d.Fork)}, Whole: d.Whole, Load: l.Load}, nil
+}
+
+// Survey returns the latest time that any node sees in the place, and the place's fork. One node may see an old copy of it, or none.
+func (s *Standby) Survey(ctx context.Context, record *seampb.Standby) (reach backup.Reach, _ error) {
+	if err := s.findNodes(); err != nil {
+		return reach, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l := *s.nodes
+	l.from, l.since, l.survey = s.From, record.Through, true
+	type answer struct {
+		*restore.Description
+		err error
+	}
+	answers := make(chan answer, len(l.Addresses))
+	asked := l.turns.unbenched(l.Addresses)
+	for _, addr := range asked {
+		go func() {
+			d, err := onNode(ctx, &l, addr, restore.RestoreClient.Describe, keys.Span{})
+			answers <- answer{d, err}
+		}()
+	}
+	var failure error
+	for range asked {
+		a := <-answers
+		if a.err != nil {
+			failure = cmp.Or(failure, a.err)
+			continue
+		} else if reach.Latest == 0 {
+			defer time.AfterFunc(surveyPatience, cancel).Stop()
+		}
+		reach.Latest, reach.Fork = max(reach.Latest, a.Reached), cmp.Or(reach.Fork, backup.Fork(a.Fork))
+	}
+	if reach.Latest == 0 {
+		return reach, cmp.Or(failure, error(&Error{"the cluster", codes.Unavailable, "no node answers"}))
+	}
+	return reach, nil
 }
 
 // Release lets a prune have the files that were held.

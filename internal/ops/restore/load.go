@@ -23,58 +23,35 @@ type Loader struct {
 	// Backup is the ID of the image's outline.
 	Backup uint64
 	Send   Send
-	// Through is the end of a standby's round, or 0. Whole is as in Round.
-	Through int64
-	Whole   bool
+	// Since and Through are the ends of a standby's round, or 0. Whole is as in Round.
+	Since, Through int64
+	Whole          bool
 	// EndOf guesses the end of a key's range, so that a round's ranges are loaded side by side. It may be nil.
 	EndOf func(key []byte) []byte
 }
 
-// Load returns once the ranges have committed a span.
+// Load returns once the ranges have committed a span. In a whole round it may fail with a Difference.
 func (l Loader) Load(ctx context.Context, span keys.Span) error {
 	if l.Whole {
 		return l.loadWhole(ctx, span)
 	}
-	return l.Scan(ctx, span, func(c *backup.Chunk) error { return l.loadChunk(ctx, c) })
-}
-
-// loadWhole also has the ranges delete the keys that the image lacks.
-func (l Loader) loadWhole(ctx context.Context, rest keys.Span) error {
-	sweep := func(versions []*seampb.Item, end []byte) error {
-		for {
-			resume, err := l.Send.load(ctx, rest.Start, &seampb.Load{Backup: l.Backup, Through: l.Through, Versions: versions, Sweep: true, End: end})
-			if err != nil || keys.CompareEnds(resume, end) >= 0 {
-				rest.Start = end
-				return err
-			}
-			rest.Start, versions = resume, versions[countBefore(versions, resume):]
+	return l.Scan(ctx, span, func(c *backup.Chunk) error {
+		if err := l.loadVersions(ctx, c.Versions); err != nil {
+			return err
 		}
-	}
-	err := l.Scan(ctx, rest, func(c *backup.Chunk) error {
-		for len(c.Versions) > 0 {
-			n := oneLoad(c.Versions)
-			if err := sweep(c.Versions[:n], keys.Only(c.Versions[n-1].Key).End); err != nil {
-				return err
-			}
-			c.Versions = c.Versions[n:]
-		}
-		return l.loadChunk(ctx, c)
+		return l.loadRecords(ctx, c.Records)
 	})
-	if err != nil || !keys.Before(rest.Start, rest.End) {
-		return err
-	}
-	return sweep(nil, rest.End)
 }
 
-func (l Loader) loadChunk(ctx context.Context, c *backup.Chunk) error {
-	err := sendAll(ctx, l, c.Versions, func(v []*seampb.Item) *seampb.Load {
+func (l Loader) loadVersions(ctx context.Context, versions []*seampb.Item) error {
+	return sendAll(ctx, l, versions, func(v []*seampb.Item) *seampb.Load {
 		return &seampb.Load{Backup: l.Backup, Through: l.Through, Versions: v}
 	})
-	if err != nil {
-		return err
-	}
-	slices.SortStableFunc(c.Records, func(a, b *seampb.RequestRecord) int { return bytes.Compare(a.Key, b.Key) })
-	return sendAll(ctx, l, c.Records, func(r []*seampb.RequestRecord) *seampb.Load {
+}
+
+func (l Loader) loadRecords(ctx context.Context, records []*seampb.RequestRecord) error {
+	slices.SortStableFunc(records, func(a, b *seampb.RequestRecord) int { return bytes.Compare(a.Key, b.Key) })
+	return sendAll(ctx, l, records, func(r []*seampb.RequestRecord) *seampb.Load {
 		return &seampb.Load{Backup: l.Backup, Through: l.Through, Records: r}
 	})
 }

@@ -41,8 +41,10 @@ type Request struct {
 	// Those that open an encrypted place. The node keeps them only in memory.
 	Identities []string `protobuf:"bytes,40,rep,name=identities,proto3" json:"identities,omitempty"`
 	// Unless it is 0, the request is about a standby's round after this time. It is whole as in Want.
-	Since         int64 `protobuf:"fixed64,10,opt,name=since,proto3" json:"since,omitempty"`
-	Whole         bool  `protobuf:"varint,11,opt,name=whole,proto3" json:"whole,omitempty"`
+	Since int64 `protobuf:"fixed64,10,opt,name=since,proto3" json:"since,omitempty"`
+	Whole bool  `protobuf:"varint,11,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Describe only says how far the place reaches, which needs no identity.
+	Survey        bool `protobuf:"varint,12,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *Request) GetSince() int64 {
 func (x *Request) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *Request) GetSurvey() bool {
+	if x != nil {
+		return x.Survey
 	}
 	return false
 }
@@ -412,7 +421,9 @@ func (x *Use) GetUsed() bool {
 }
 
 type Response struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set after the Load of a whole round: the Difference that it has found, or nothing. Release 0.4 compares nothing, and leaves it out.
+	Difference    *string `protobuf:"bytes,1,opt,name=difference,proto3,oneof" json:"difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,11 +458,18 @@ func (*Response) Descriptor() ([]byte, []int) {
 	return file_internal_ops_restore_service_proto_rawDescGZIP(), []int{5}
 }
 
+func (x *Response) GetDifference() string {
+	if x != nil && x.Difference != nil {
+		return *x.Difference
+	}
+	return ""
+}
+
 var File_internal_ops_restore_service_proto protoreflect.FileDescriptor
 
 const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a\x1fapi/seampb/system_records.proto\x1a$internal/storage/backup/backup.proto\"\xf1\x01\n" +
+	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a\x1fapi/seampb/system_records.proto\x1a$internal/storage/backup/backup.proto\"\x89\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -465,7 +483,8 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"identities\x12\x14\n" +
 	"\x05since\x18\n" +
 	" \x01(\x10R\x05since\x12\x14\n" +
-	"\x05whole\x18\v \x01(\bR\x05wholeJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xeb\x01\n" +
+	"\x05whole\x18\v \x01(\bR\x05whole\x12\x16\n" +
+	"\x06survey\x18\f \x01(\bR\x06surveyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xeb\x01\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12\x18\n" +
@@ -483,9 +502,12 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\fSwapResponse\x12*\n" +
 	"\astandby\x18\x01 \x01(\v2\x10.seam.v1.StandbyR\astandby\"\x19\n" +
 	"\x03Use\x12\x12\n" +
-	"\x04used\x18\x01 \x01(\bR\x04used\"\n" +
+	"\x04used\x18\x01 \x01(\bR\x04used\">\n" +
+	"\bResponse\x12#\n" +
 	"\n" +
-	"\bResponse2\xc1\x04\n" +
+	"difference\x18\x01 \x01(\tH\x00R\n" +
+	"difference\x88\x01\x01B\r\n" +
+	"\v_difference2\xc1\x04\n" +
 	"\aRestore\x12;\n" +
 	"\x04Ping\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12B\n" +
 	"\bDescribe\x12\x18.seam.restore.v1.Request\x1a\x1c.seam.restore.v1.Description\x129\n" +
@@ -558,6 +580,7 @@ func file_internal_ops_restore_service_proto_init() {
 	if File_internal_ops_restore_service_proto != nil {
 		return
 	}
+	file_internal_ops_restore_service_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

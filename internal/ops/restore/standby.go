@@ -19,7 +19,7 @@ import (
 
 // Want says which round a standby needs.
 type Want struct {
-	// The round takes it from Since to At, or to a time that the place chooses if that is 0.
+	// The round takes it from Since to At, or to a time that the place chooses if that is 0 or no manifest ends there.
 	Since, At int64
 	// Whole asks for all of the state, as a newer full backup has it. That is also what comes if no changes lead there.
 	Whole bool
@@ -48,18 +48,24 @@ func FindRound(ctx context.Context, b backup.Bucket, w Want) (l Loader, tail bac
 	if tail, err = backup.ReadTail(ctx, b, w.Since); err != nil || w.At == 0 && tail.Latest() == w.Since {
 		return l, tail, err
 	}
+	wantsNewer := w.Whole && w.At == 0
+	if w.At != 0 && !tail.Ends(w.At) { // what has been loaded of that round may be of a copy of the cluster
+		w.At, w.Whole = 0, true
+	}
 	if !w.Whole {
 		l.Image, err = tail.Changes(ctx, w.At)
 	}
-	if l.Whole = err == nil && l.Image == nil; l.Whole {
-		if l.Image, err = backup.Find(ctx, b, w.At); err == nil && l.Base() <= w.Since && w.At == 0 {
-			err = ErrNoNewerFull
-		}
+	if err == nil && l.Image == nil {
+		l.Whole = true
+		l.Image, err = backup.Find(ctx, b, w.At)
 	}
-	if err == nil {
-		l.Through = l.Outline().Timestamp
+	if err != nil {
+		return l, tail, err
+	} else if wantsNewer && l.Base() <= w.Since {
+		return l, tail, ErrNoNewerFull
 	}
-	return l, tail, err
+	l.Since, l.Through = w.Since, l.Outline().Timestamp
+	return l, tail, nil
 }
 
 // ErrNoNewerFull refuses a whole round that would read the same changes as any other.
@@ -73,17 +79,14 @@ type Standby struct {
 	From string
 	// Parallel is how many parts or ranges are worked on at once.
 	Parallel int
-	// Now is the cluster's clock.
-	Now func() int64
 	// CheckFork may refuse a time that could be of a copy of the other cluster.
 	CheckFork func(backup.Fork) error
 
 	// Record is as it was last seen.
 	Record *seampb.Standby
-	// Latest is the place's latest time, as the last Step saw it.
-	Latest int64
-	// doubtful is nil until the ranges have been asked.
-	doubtful *[]keys.Span
+	// doubtful is nil until the ranges have been asked. That was when the backup had the doubt doubtSeen.
+	doubtful  *[]keys.Span
+	doubtSeen int64
 }
 
 // checkEvery is how often an idle standby notes that it has looked.
@@ -105,20 +108,30 @@ func (s *Standby) swap(ctx context.Context, next *seampb.Standby, system []*seam
 	return now.At(next), nil
 }
 
+// now is the cluster's clock. A client's reckoning of that may run ahead.
+func (s *Standby) now(ctx context.Context) (int64, error) {
+	first, err := s.Send.ask(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE})
+	return first.GetNow(), err
+}
+
 // Begin writes the first record, once Run has loaded every range.
 func (s *Standby) Begin(ctx context.Context, loaded Config) error {
+	now, err := s.now(ctx)
+	if err != nil {
+		return err
+	}
 	m := loaded.Manifest
 	first := &seampb.Standby{
-		From: s.From, Cluster: m.Cluster, Backup: m.ID(), Aim: m.Timestamp, Checked: min(s.Now(), m.Timestamp),
+		From: s.From, Cluster: m.Cluster, Backup: m.ID(), Aim: m.Timestamp, Checked: min(now, m.Timestamp),
 		Reached: loaded.Reached, Lead: int64(loaded.Lead),
 	}
-	_, err := s.swap(ctx, reach(first, m), m.System)
+	_, err = s.swap(ctx, reach(first, m), m.System)
 	return err
 }
 
 // reach returns a record for the time of an outline.
 func reach(r *seampb.Standby, outline *backup.Manifest) *seampb.Standby {
-	r.Through = outline.Timestamp
+	r.Through, r.Unequal, r.Difference = outline.Timestamp, 0, ""
 	for _, span := range outline.Spans {
 		r.RequestThreshold, r.CallThreshold = max(r.RequestThreshold, span.RequestThreshold), max(r.CallThreshold, span.CallThreshold)
 	}
@@ -126,9 +139,13 @@ func reach(r *seampb.Standby, outline *backup.Manifest) *seampb.Standby {
 }
 
 // Step applies one round, and reports whether the place may have more already. It finishes one that was begun, unless
-// whole has it turn to a newer full backup. Call it only while the record follows.
+// whole has it turn to a newer full backup. Call it only while the record follows. After a Difference, no repeat can help.
 func (s *Standby) Step(ctx context.Context, whole bool) (more bool, _ error) {
-	want, asked := Want{Since: s.Record.Through, Whole: whole}, s.Now()
+	asked, err := s.now(ctx)
+	if err != nil {
+		return false, err
+	}
+	want := Want{Since: s.Record.Through, Whole: whole}
 	if s.Record.Aim > want.Since && !whole {
 		want.At = s.Record.Aim
 	}
@@ -136,7 +153,6 @@ func (s *Standby) Step(ctx context.Context, whole bool) (more bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	s.Latest = round.Latest
 	m, next := round.Outline, s.Record.CloneVT()
 	if err := s.CheckFork(round.Fork.Before(max(m.GetTimestamp(), next.Aim))); err != nil {
 		return false, err
@@ -152,12 +168,17 @@ func (s *Standby) Step(ctx context.Context, whole bool) (more bool, _ error) {
 		return false, fmt.Errorf("the place has backups of cluster %s, and the standby follows %s", m.Cluster, next.Cluster)
 	} else if m.Timestamp < next.Aim {
 		return false, fmt.Errorf("the place no longer has the backup of %d, which the standby has begun", next.Aim)
+	} else if m.Timestamp == next.Unequal {
+		return false, Difference(next.Difference)
 	}
 	next.From, next.Aim, next.Reached, next.Lead = s.From, m.Timestamp, max(next.Reached, round.Latest), int64(round.Lead)
 	if aimed, err := s.swap(ctx, next, nil); err != nil || !aimed {
 		return true, err
 	}
-	if err := s.load(ctx, round); err != nil {
+	err = s.load(ctx, round)
+	if found, ok := errors.AsType[Difference](err); ok {
+		return true, s.noteDifference(ctx, found)
+	} else if err != nil {
 		return false, err
 	}
 	next = reach(next.CloneVT(), m)
@@ -170,9 +191,25 @@ func (s *Standby) Step(ctx context.Context, whole bool) (more bool, _ error) {
 	return more, s.followDoubt(ctx, m)
 }
 
+// noteDifference returns it, unless another command has moved the record, and with it the ranges that were being read.
+func (s *Standby) noteDifference(ctx context.Context, found Difference) error {
+	next := s.Record.CloneVT()
+	next.Unequal, next.Difference, next.Error = next.Aim, string(found), found.Error()
+	if noted, err := s.swap(ctx, next, nil); err != nil || !noted {
+		return err
+	}
+	return found
+}
+
 func (s *Standby) load(ctx context.Context, round Round) error {
-	if round.Whole { // it leaves no deletion where a key has no value, so a late load of an earlier round could bring that back
-		err := s.enterAll(ctx, &seampb.RestoreStep{Phase: seampb.Restoration_LOADED, Backup: s.Record.Backup, Through: s.Record.Aim})
+	if round.Whole {
+		// It leaves no deletion where a key has no value, so a late load of an earlier round could bring that back.
+		// It may bring a salvage's doubt too. Every range takes that, and followDoubt narrows it.
+		doubts := round.Outline.Doubts()
+		s.doubtful = nil
+		err := s.enterAll(ctx, &seampb.RestoreStep{
+			Phase: seampb.Restoration_LOADED, Backup: s.Record.Backup, Through: s.Record.Aim, DatedThreshold: doubts.DatedThreshold, Doubt: doubts.Doubt, Intact: doubts.Intact,
+		})
 		if err != nil {
 			return err
 		}
@@ -188,14 +225,17 @@ func (s *Standby) enterAll(ctx context.Context, step *seampb.RestoreStep) error 
 	return inParallel(ctx, s.Parallel, ranges, func(ctx context.Context, r *seampb.RestoreStatus) error { return s.Send.enter(ctx, r.Span(), step) })
 }
 
-// followDoubt clears the doubt that the other cluster has cleared. Only a salvage gives rise to one, so none is ever new.
+// followDoubt clears the doubt that the other cluster does not have. Only a whole round brings a new one.
 func (s *Standby) followDoubt(ctx context.Context, outline *backup.Manifest) error {
-	if s.doubtful == nil {
+	if doubt := outline.Doubts().Doubt; s.doubtful == nil || doubt != s.doubtSeen {
 		ranges, err := s.Send.Look(ctx, keys.Span{})
 		if err != nil {
 			return err
 		}
-		s.doubtful = new(Doubtful(ranges))
+		if slices.ContainsFunc(ranges, func(r *seampb.RestoreStatus) bool { return r.Restoration.GetFloor() > outline.Timestamp }) {
+			return nil // a later round may have brought it
+		}
+		s.doubtful, s.doubtSeen = new(Doubtful(ranges)), doubt
 	}
 	doubtful := *s.doubtful
 	for _, span := range outline.Spans {
@@ -219,15 +259,20 @@ func (s *Standby) Note(ctx context.Context, failure error) error {
 }
 
 // Open lets everyone in, with the data of the record's time. It is safe to repeat.
-func (s *Standby) Open(ctx context.Context) error {
+// wall is this machine's clock. The other cluster's lead counts from that, since the loads have moved this cluster's ahead already.
+func (s *Standby) Open(ctx context.Context, wall int64) error {
+	now, err := s.now(ctx)
+	if err != nil {
+		return err
+	}
 	for s.Record.Follows() {
 		if err := s.enterState(ctx, seampb.Standby_OPENING); err != nil {
 			return err
 		}
 	}
 	r := s.Record
-	after := Config{Manifest: &backup.Manifest{Spans: []*backup.Span{{Timestamp: r.Aim}}}, Now: s.Now(), Reached: r.Reached, Lead: time.Duration(r.Lead)}.historyAfter()
-	err := s.enterAll(ctx, &seampb.RestoreStep{
+	after := Config{Manifest: &backup.Manifest{Spans: []*backup.Span{{Timestamp: r.Aim}}}, Now: min(wall, now), Reached: r.Reached, Lead: time.Duration(r.Lead)}.historyAfter()
+	err = s.enterAll(ctx, &seampb.RestoreStep{
 		Phase: seampb.Restoration_REVIEW, Backup: r.Backup, Through: r.Through, Latest: after, RequestThreshold: r.RequestThreshold, CallThreshold: r.CallThreshold,
 	})
 	if err == nil {

@@ -105,6 +105,15 @@ func (s *Span) doubtsAs(o *Span) bool {
 	return s.Doubt == o.Doubt && s.DatedThreshold == o.DatedThreshold && (s.Doubt == 0 || s.Intact == o.Intact)
 }
 
+// Doubts returns a span that doubts all that any of the manifest's does.
+func (m *Manifest) Doubts() *Span {
+	all := new(Span)
+	for _, s := range m.Spans {
+		all.takeDoubts(s)
+	}
+	return all
+}
+
 // takeDoubts has a span doubt all that another does.
 func (s *Span) takeDoubts(o *Span) {
 	if o.Doubt != 0 && (s.Doubt == 0 || o.Intact < s.Intact) {

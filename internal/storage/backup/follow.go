@@ -91,11 +91,17 @@ func (t Tail) Changes(ctx context.Context, at int64) (*Image, error) {
 	return im, nil
 }
 
-// chain returns manifests of changes that leave no gap from the tail's beginning to a time, or as far as there are any if that is 0.
+// Ends reports whether some manifest ends at a time.
+func (t Tail) Ends(at int64) bool {
+	return slices.ContainsFunc(t.names, func(n Name) bool { return n.Timestamp == at })
+}
+
+// chain returns manifests of changes from the tail's beginning to a time, or as far as there are any if that is 0.
+// Each begins just where the last ends. One that only overlaps it may be of another copy of the cluster.
 func (t Tail) chain(at int64) (chain []Name) {
 	reached := t.since
 	for _, n := range t.names {
-		if !n.Full() && n.Since <= reached && reached < n.Timestamp && (at == 0 || n.Timestamp <= at) {
+		if !n.Full() && n.Since == reached && (at == 0 || n.Timestamp <= at) {
 			chain, reached = append(chain, n), n.Timestamp
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ const (
 	openedStandbys  = "standbys that were opened"
 	rewoundStandbys = "standbys that were opened in the middle of a round"
 	wholeRounds     = "rounds of a standby that took the whole state"
+	unequalStandbys = "rounds of a standby that found a difference"
+	readsOfOpenings = "reads that were answered while a standby opened"
 )
 
 // A growingPlace shows a finished backup's manifests up to a time, but for those that it has lost.
@@ -27,6 +30,8 @@ type growingPlace struct {
 	names []backup.Name
 	until int64
 	lost  map[backup.Name]bool
+	// contradicts is the time of the first full backup that does not follow from the earlier ones, or 0.
+	contradicts int64
 }
 
 func newGrowingPlace(b backup.Bucket) *growingPlace {
@@ -76,7 +81,7 @@ type standbySource struct {
 }
 
 func (c *Cluster) standby(place backup.Bucket, send restore.Send) *restore.Standby {
-	return &restore.Standby{Send: send, Source: standbySource{c, place, send}, Now: c.Clock, CheckFork: backup.Fork.Err}
+	return &restore.Standby{Send: send, Source: standbySource{c, place, send}, CheckFork: backup.Fork.Err}
 }
 
 func (s standbySource) Next(ctx context.Context, record *seampb.Standby, w restore.Want) (restore.Round, error) {
@@ -162,6 +167,14 @@ type standbyStorm struct {
 	calm, closed bool
 	// closedUntil is the time of that request.
 	closedUntil int64
+	// seen has the answers to reads from the start of the opening until that is over.
+	seen []seenKey
+	over bool
+}
+
+type seenKey struct {
+	key  string
+	item *seampb.Item
 }
 
 func (s *standbyStorm) send(ctx context.Context, request *seampb.Request) (*seampb.Response, error) {
@@ -200,7 +213,19 @@ func (s *standbyStorm) round() {
 	if c.chance(0.1) {
 		s.place.prune()
 	}
-	_, _ = command.Step(context.Background(), c.chance(0.1))
+	_, err := command.Step(context.Background(), c.chance(0.1))
+	s.differs(err)
+}
+
+// differs reports whether a round has found a difference, and requires that there is one.
+func (s *standbyStorm) differs(err error) bool {
+	if _, found := errors.AsType[restore.Difference](err); !found {
+		return false
+	}
+	if s.c.counts.note(unequalStandbys); s.place.contradicts == 0 || s.place.until < s.place.contradicts {
+		s.c.Failf("beside a backup of one history, %w", err)
+	}
+	return true
 }
 
 // standByInStorm requires that the cluster, once it is opened, has what a restore of its record's time has.
@@ -237,7 +262,10 @@ func (c *Cluster) standByInStorm(place *growingPlace) {
 		persist(func(standby *restore.Standby) (err error) {
 			err = standby.Read(ctx)
 			for tries := 0; err == nil && standby.Record.Through < place.latest(); tries++ {
-				if _, err = standby.Step(ctx, tries%2 == 1); err != nil && !errors.Is(err, errInterrupted) && tries < 4 {
+				_, err = standby.Step(ctx, tries%2 == 1)
+				if s.differs(err) {
+					return nil
+				} else if err != nil && !errors.Is(err, errInterrupted) && tries < 4 {
 					err = nil
 				}
 			}
@@ -257,13 +285,15 @@ func (c *Cluster) standByInStorm(place *growingPlace) {
 			_, _ = command.Step(ctx, false)
 		}
 	}
+	s.readAsItOpens(place.keys())
 	opened := persist(func(standby *restore.Standby) error {
 		if err := standby.Read(ctx); err != nil {
 			return err
 		}
-		return standby.Open(ctx)
+		return standby.Open(ctx, c.Clock())
 	})
-	if s.calm = true; opened == nil {
+	s.calm, s.over = true, true
+	if opened == nil {
 		return
 	}
 	c.endFaults()
@@ -279,7 +309,41 @@ func (c *Cluster) standByInStorm(place *growingPlace) {
 		c.answered(mutate(key+knocked, &seampb.Mutation{Kind: seampb.Mutation_DELETE}))
 	}
 	c.requireImage(place.Bucket, opened.Record.Through)
+	final := c.items()
+	for _, seen := range s.seen {
+		if want := final[seen.key]; seen.item.GetModified() != want.GetModified() || !bytes.Equal(seen.item.GetValue(), want.GetValue()) {
+			c.Failf("as the standby opened, %s was read as %v, and not %v", seen.key, seen.item, want)
+		}
+	}
 	c.Settle()
+}
+
+// readAsItOpens notes what clients are told of some keys, until the storm is over.
+func (s *standbyStorm) readAsItOpens(keys []string) {
+	if s.over || len(keys) == 0 {
+		return
+	}
+	s.c.After(s.c.between(time.Millisecond, 20*time.Millisecond), func() { s.readAsItOpens(keys) })
+	key := pick(s.c, keys...)
+	s.c.unjudged(&seampb.Request{Read: &seampb.Read{Key: []byte(key)}}, time.Second, func(response *seampb.Response) {
+		if response.Error == nil && !s.over {
+			s.c.counts.note(readsOfOpenings)
+			s.seen = append(s.seen, seenKey{key, response.Item})
+		}
+	})
+}
+
+// keys returns those that have a value at the end of one of the last manifests.
+func (p *growingPlace) keys() []string {
+	all := map[string]bool{}
+	for _, n := range p.names[max(len(p.names)-8, 0):] {
+		if image, err := imageIn(p.Bucket, n.Timestamp); err == nil {
+			for _, item := range image.items {
+				all[string(item.Key)] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(all))
 }
 
 // latest returns the last time that a restore could reach.

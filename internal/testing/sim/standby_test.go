@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/txn/steps"
 )
 
 // A madeUpBackup follows a cluster that does not exist. Its times are a minute apart, and long ago.
@@ -25,10 +27,12 @@ type madeUpBackup struct {
 	items  map[string]*seampb.Item
 	// doubt is what is left of a salvage's.
 	doubt int64
+	// requests has the ID of each that the cluster remembers.
+	requests map[byte]int64
 }
 
 func makeUpBackup(t *testing.T, keys ...string) *madeUpBackup {
-	b := &madeUpBackup{t, backup.InMemory(), epoch - int64(time.Hour), map[string]*seampb.Item{}, 0}
+	b := &madeUpBackup{t, backup.InMemory(), epoch - int64(time.Hour), map[string]*seampb.Item{}, 0, map[byte]int64{}}
 	b.change(keys, nil)
 	b.full()
 	return b
@@ -52,13 +56,19 @@ func (b *madeUpBackup) change(puts, deletes []string) map[string]*seampb.Item {
 }
 
 func (b *madeUpBackup) write(name backup.Name, items map[string]*seampb.Item) {
-	spans, err := backup.WriteFile(b.t.Context(), b.bucket, name.DataPrefix()+"0", func(w *backup.Writer) error {
-		w.Begin(&backup.Span{Since: name.Since, Timestamp: name.Timestamp, Doubt: b.doubt})
-		for _, key := range slices.Sorted(maps.Keys(items)) {
-			w.Put(items[key])
+	page := &seampb.Changes{Doubt: b.doubt}
+	for _, key := range slices.Sorted(maps.Keys(items)) {
+		page.Versions = append(page.Versions, items[key])
+	}
+	for _, id := range slices.Sorted(maps.Keys(b.requests)) {
+		if at := b.requests[id]; at > name.Since {
+			answer := steps.AppendRecord(nil, 0, &seampb.Response{Timestamp: at})
+			page.Records = append(page.Records, &seampb.RequestRecord{Key: []byte("paid"), Id: bytes.Repeat([]byte{id}, seampb.RecordIDSize), Timestamp: at, Committed: at, Data: answer})
 		}
-		return nil
-	})
+	}
+	spans, err := backup.Copy{
+		Name: name, Read: func(context.Context, *seampb.Read) (*seampb.Changes, error) { return page, nil }, Enough: func(*seampb.Changes) bool { return false },
+	}.To(b.t.Context(), b.bucket, keys.Span{}, "0")
 	if err = errors.Join(err, backup.WriteManifest(b.t.Context(), b.bucket, &backup.Manifest{Cluster: "old", Since: name.Since, Timestamp: name.Timestamp, Spans: spans})); err != nil {
 		b.t.Fatal(err)
 	}
@@ -95,7 +105,7 @@ func TestStandbysInStorms(t *testing.T) {
 		c.standByInStorm(place)
 		return c
 	})
-	if total.Stores[rewoundStandbys] == 0 || total.Stores[wholeRounds] == 0 {
+	if total.Stores[rewoundStandbys] == 0 || total.Stores[wholeRounds] == 0 || total.Stores[readsOfOpenings] == 0 {
 		t.Errorf("the standbys did too little: %v", total.Stores)
 	}
 }
@@ -158,7 +168,7 @@ func (s *scriptedStandby) collect() { s.c.RunFor(s.c.config.Settings.HistoryKeep
 
 func (s *scriptedStandby) openAt(at int64) {
 	s.t.Helper()
-	if s.must(s.Open(s.t.Context())); s.Record.Through != at {
+	if s.must(s.Open(s.t.Context(), s.c.Clock())); s.Record.Through != at {
 		s.t.Fatalf("it opened at %d, not %d", s.Record.Through, at)
 	}
 	s.c.requireImage(s.bucket, at)
