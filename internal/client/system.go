@@ -34,10 +34,19 @@ func (c *Client) ReadBounds(ctx context.Context, at int64) error {
 
 // ReadBoundsOf is for Seam's own commands. It has each range of some spans answer at a timestamp, which its log then closes.
 func ReadBoundsOf(ctx context.Context, c *Client, at int64, spans ...keys.Span) error {
+	return c.readBounds(ctx, at, false, spans)
+}
+
+// ReadOpenBoundsOf is for Seam's own commands. It is ReadBoundsOf, but fails if a range is closed for a restore.
+func ReadOpenBoundsOf(ctx context.Context, c *Client, at int64, spans ...keys.Span) error {
+	return c.readBounds(ctx, at, true, spans)
+}
+
+func (c *Client) readBounds(ctx context.Context, at int64, ifOpen bool, spans []keys.Span) error {
 	s := scanner{c: c, target: target{leader: true}, passesHolds: true}
 	w := walk{c: c, width: maxWidth, take: func(keys.Span, *seampb.Response) bool { return true }}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
-		return s.newRead(ctx, &seampb.Read{Key: piece.Start, End: piece.End, Shape: seampb.Read_BOUNDS, Mode: seampb.Read_AT, Timestamp: at, Confirmed: true}).wait()
+		return s.newRead(ctx, &seampb.Read{Key: piece.Start, End: piece.End, Shape: seampb.Read_BOUNDS, Mode: seampb.Read_AT, Timestamp: at, Confirmed: true, IfOpen: ifOpen}).wait()
 	}
 	return w.run(ctx, spans...)
 }

@@ -202,6 +202,45 @@ func TestSpanIsMarkedOnlyOnceItHasBeenRead(t *testing.T) {
 	}
 }
 
+// A restore loads keys with old timestamps, so a mark from before its end would give them an age that they do not have.
+func TestClosedSpanIsNotMarked(t *testing.T) {
+	_, c := start(t, testcluster.Config{Nodes: 1})
+	enter := func(phases ...seampb.Restoration_Phase) {
+		for _, phase := range phases {
+			_, err := c.AskLeader(t.Context(), &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Restore: &seampb.RestoreStep{Phase: phase, Backup: 1}}})
+			must(t, err)
+		}
+	}
+	enter(seampb.Restoration_CLOSED, seampb.Restoration_LOADING)
+	load := &seampb.Load{Backup: 1, Versions: []*seampb.Item{{Key: []byte("a"), Created: 1, Modified: 1, Version: 1}}}
+	_, err := c.AskLeader(t.Context(), &seampb.Request{Write: &seampb.Write{Key: []byte("a"), Mutation: &seampb.Mutation{}, Load: load}})
+	must(t, err)
+
+	now := c.Now() + int64(time.Hour)
+	held := &system.Copy{Policies: system.Policies{{ExpireAfter: int64(time.Minute)}}, FreshUntil: now}
+	s := sweeperOf(c)
+	once := func(run func(context.Context), views int) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		s.View = func() (*system.Copy, int64) {
+			if views--; views < 0 {
+				stop()
+				return nil, 0
+			}
+			return held, now
+		}
+		run(ctx)
+	}
+	once(s.KeepMarks, 1)
+	enter(seampb.Restoration_LOADED, seampb.Restoration_REVIEW)
+	once(s.KeepMarks, 1)
+	enter(seampb.Restoration_OPEN)
+	s.Witnessed = func() time.Duration { return time.Hour }
+	if once(s.Run, 2); s.Expired.Load() > 0 {
+		t.Error("the key has expired")
+	}
+}
+
 func TestExpiryIsRefusedIfItIsTooShort(t *testing.T) {
 	cluster, _ := start(t, testcluster.Config{Nodes: 1})
 	for after, want := range map[time.Duration]string{time.Millisecond: "a second", -time.Hour: "a second"} {

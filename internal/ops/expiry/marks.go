@@ -47,12 +47,12 @@ func (s *Sweeper) KeepMarks(ctx context.Context) {
 	}
 }
 
-// mark fails unless every range of the span answers. The marks that it has go on ageing meanwhile.
+// mark fails unless every range of the span answers and is open, so no key ages before a restore has ended. The marks that it has go on ageing meanwhile.
 func (s *Sweeper) mark(ctx context.Context, c *system.Copy, span keys.Span) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	at := s.Client.Now()
-	if client.ReadBoundsOf(ctx, s.Client, at, client.CloseIdle(ctx, s.Client, span, at, at).Runs().Rest(span)...) == nil {
+	if client.ReadOpenBoundsOf(ctx, s.Client, at, client.CloseIdle(ctx, s.Client, span, at, at).Runs().Rest(span)...) == nil {
 		s.withMarks(c, func(witnessed time.Duration) { s.marks.Add(span, at, witnessed) })
 	}
 }
