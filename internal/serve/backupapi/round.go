@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -383,7 +382,7 @@ func (r *round) write(ctx context.Context, c *system.Copy) (existed bool, err er
 	if err = backup.WriteManifest(ctx, r.bucket, m); errors.Is(err, fs.ErrExist) {
 		return true, nil
 	} else if err == nil && !r.name.Full() {
-		r.audit.note(c.Records)
+		r.audit.note(c.Records, m.Timestamp)
 	}
 	return false, err
 }
@@ -398,7 +397,7 @@ func (r *round) requestKeep(c *system.Copy) (int64, error) {
 	return int64(own.Over(c.Settings).RequestKeep), err
 }
 
-// auditTrail is the entries that an owner's manifests of changes have had.
+// auditTrail is the entries that an owner's manifests of changes have had, and were late enough for. A standby drops any that is later than its round.
 type auditTrail struct {
 	mu   sync.Mutex
 	keys map[string]bool
@@ -410,11 +409,11 @@ func (a *auditTrail) has(key string) bool {
 	return a.keys[key]
 }
 
-func (a *auditTrail) note(records system.Records) {
+func (a *auditTrail) note(records system.Records, through int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.keys = map[string]bool{}
 	for _, r := range records {
-		a.keys[r.Key] = strings.HasPrefix(r.Key, backup.AuditPrefix)
+		a.keys[r.Key] = backup.AuditedBy(records, r, through)
 	}
 }

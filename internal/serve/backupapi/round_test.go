@@ -18,6 +18,8 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/cluster/directory"
+	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
 
@@ -124,6 +126,25 @@ func TestOnlyTheChangesOfAJobThatFollowsEscapeTheRate(t *testing.T) {
 	} {
 		if c.req.paced() != c.paced {
 			t.Errorf("%v is paced: %t", c.req, !c.paced)
+		}
+	}
+}
+
+// After an outage, manifests are written long after their times. A standby takes from each only the entries up to its time.
+func TestAuditEntryIsRepeatedUntilAManifestHasReachedIt(t *testing.T) {
+	records := system.Records{
+		{Key: "audit/admin/pin", Value: wire.Encode(&seampb.AuditEntry{Time: 20})},
+		{Key: "audit/admin/set", Value: wire.Encode(&seampb.AuditEntry{Time: 20})},
+		{Key: seampb.UndoPrefix + "set", Value: wire.Encode(&seampb.SystemUndo{Timestamp: 30})},
+		{Key: system.SettingsKey, Value: wire.Encode(&seampb.ClusterSettings{})},
+	}
+	var trail auditTrail
+	for through, want := range map[int64]int{10: 0, 20: 1, 30: 3} {
+		trail.note(records, through)
+		for i, r := range records {
+			if trail.has(r.Key) != (i < want) {
+				t.Errorf("after a manifest of %d, %s is left out: %t", through, r.Key, trail.has(r.Key))
+			}
 		}
 	}
 }

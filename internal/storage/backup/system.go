@@ -54,6 +54,17 @@ func (im *Image) System() (records []*seampb.SystemRecord, redo []*seampb.AuditE
 	return append(records, t.entries...), redo, exact
 }
 
+// AuditedBy reports whether one of some records is under AuditPrefix, and of a change no later than a time.
+func AuditedBy(records []*seampb.SystemRecord, r *seampb.SystemRecord, at int64) bool {
+	undoKey := strings.Replace(r.Key, adminPrefix, seampb.UndoPrefix, 1)
+	if i := slices.IndexFunc(records, func(u *seampb.SystemRecord) bool { return u.Key == undoKey }); i >= 0 && strings.HasPrefix(undoKey, seampb.UndoPrefix) {
+		var u seampb.SystemUndo
+		return u.UnmarshalVT(records[i].Value) == nil && u.Timestamp <= at
+	}
+	var e seampb.AuditEntry
+	return strings.HasPrefix(r.Key, AuditPrefix) && e.UnmarshalVT(r.Value) == nil && e.Time <= at
+}
+
 // A trail is what the records under AuditPrefix say of an image's time.
 type trail struct {
 	// entries are those up to then, oldest first, and changes has those of them that changed each record of changedBy.
