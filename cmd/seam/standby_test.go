@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/local"
 )
 
@@ -75,4 +77,108 @@ func TestStandbyFollowsAnEncryptedBackup(t *testing.T) {
 		t.Error("it has left", marks)
 	}
 	next.fails(1, "has ended this standby", "restore", "--from", dir, "--follow", "--identity", key)
+}
+
+// standBy returns a shell for a new standby of a place, which has all of that, and follows no further.
+func standBy(t *testing.T, dir string, at string, prepare func(shell)) shell {
+	_, next := startCluster(t, local.Config{Nodes: 1})
+	prepare(next)
+	next.followTo(dir, at)
+	return next
+}
+
+func (s shell) followTo(dir, at string) {
+	follow := s.command("restore", "--from", dir, "--follow")
+	must(s.T, follow.Start())
+	eventually(s.T, "the standby reaches the backup's time", func() bool {
+		return strings.Contains(strings.ReplaceAll(s.ok("status", "--json"), " ", ""), `"timestamp":"`+at)
+	})
+	must(s.T, follow.Process.Kill())
+	_ = follow.Wait()
+}
+
+func TestStandbyOfAClusterThatIsRestoredOpensOnlyAsItIs(t *testing.T) {
+	t.Parallel()
+	older, dir := t.TempDir(), t.TempDir()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("put", "acct/1", "100")
+	s.backup(older)
+
+	_, s = startCluster(t, local.Config{Nodes: 1})
+	next := standBy(t, dir, s.backup(dir).Timestamp, func(shell) {})
+	s.restore(older)
+	s.ok("put", "acct/2", "5")
+	s.backup(dir)
+	next.fails(1, `"acct/1", and cannot become equal`, "open")
+	eventually(t, "status says so", func() bool { return strings.Contains(next.ok("status"), "cannot become equal") })
+	if _, stderr, code := next.run("restore", "--from", dir, "--follow"); code != 1 || !strings.Contains(stderr, "Make a new standby") {
+		t.Errorf("following gave exit %d and %s", code, stderr)
+	}
+	next.warns("differs", "open", "--as-it-is")
+	next.prints("", "export", "a", "z")
+}
+
+func TestWhatAnOperatorSetsOrEndsOnAStandbyPrevails(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("config", "set", "request.keep=48h", "history.keep=7m", "backup.rate=33MiB", "log.max-entries=900")
+	for _, prefix := range []string{"before/", "dropped/", "ended/", "followed/", "same/"} {
+		s.ok("policy", "set", "--prefix", prefix, "--expire-after", "720h")
+	}
+	next := standBy(t, dir, s.backup(dir).Timestamp, func(next shell) {
+		next.ok("config", "set", "request.keep=48h", "range.max-bytes=100MiB")
+		next.ok("policy", "set", "--prefix", "same/", "--expire-after", "720h")
+		next.ok("policy", "set", "--prefix", "before/", "--expire-after", "0")
+	})
+	next.fails(1, "no history to pin", "pin", "create", "cutover", "--ttl", "1h")
+	next.ok("config", "set", "backup.rate=33MiB")
+	next.ok("config", "reset", "history.keep")
+	next.ok("policy", "set", "--prefix", "ended/", "--expire-after", "0")
+	next.ok("policy", "drop", "--prefix", "dropped/")
+	s.ok("config", "set", "range.max-bytes=100MiB")
+	next.followTo(dir, s.backup(dir).Timestamp)
+	want := next.ok("config", "get") + next.ok("policy", "list")
+
+	s.ok("config", "set", "request.keep=1h", "history.keep=8m", "backup.rate=44MiB", "range.max-bytes=200MiB", "log.max-entries=901")
+	for _, prefix := range []string{"before/", "dropped/", "ended/", "same/"} {
+		s.ok("policy", "set", "--prefix", prefix, "--expire-after", "10m")
+	}
+	s.backup(dir)
+	next.ok("open")
+	got := next.ok("config", "get") + next.ok("policy", "list")
+	if got != strings.Replace(want, "900", "901", 1) || strings.Count(got, "720h") != 2 || strings.Contains(got, "7m") {
+		t.Errorf("it has\n%s\nand was given\n%s", got, want)
+	}
+
+	_, restored := startCluster(t, local.Config{Nodes: 1})
+	restored.ok("policy", "set", "--prefix", "before/", "--expire-after", "0")
+	restored.restore(dir)
+	if policies := restored.ok("policy", "list"); strings.Contains(policies, "before/") || !strings.Contains(policies, "ended/") {
+		t.Error("the restored cluster has", policies)
+	}
+}
+
+// The command that followed took the time to be an hour later than it was.
+func TestOpenLooksAtThePlaceWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	cluster, next := startCluster(t, local.Config{Nodes: 1})
+	next.followTo(dir, s.backup(dir).Timestamp)
+	nodes := admin.New(cluster.Endpoints(), nil)
+	defer nodes.Close()
+	source, err := nodes.Standby(t.Context(), dir, nil)
+	must(t, err)
+	was, err := source.Swap(t.Context(), nil, nil, nil)
+	must(t, err)
+	checked := was.CloneVT()
+	checked.Checked += int64(time.Hour)
+	_, err = source.Swap(t.Context(), was, checked, nil)
+	must(t, err)
+
+	s.ok("put", "last", "1")
+	s.backup(dir)
+	next.ok("open")
+	next.mentions("1", "get", "last")
 }

@@ -2,7 +2,6 @@ package system
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -124,17 +123,6 @@ func (ps Policies) At(key []byte) *seampb.Policy {
 		return own[0]
 	}
 	return nil
-}
-
-// Over returns the policies together with others, which give way wherever both say the same kind of thing of a key.
-func (ps Policies) Over(others Policies) Policies {
-	for _, own := range ps {
-		others = others.Edit(own.Span(), func(p *seampb.Policy) {
-			p.Replicas, p.LeaderZone = cmp.Or(own.Replicas, p.Replicas), cmp.Or(own.LeaderZone, p.LeaderZone)
-			p.ExpireAfter = cmp.Or(own.ExpireAfter, p.ExpireAfter)
-		})
-	}
-	return others
 }
 
 // Without returns the policies less a span.

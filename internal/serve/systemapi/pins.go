@@ -39,11 +39,17 @@ func (s *Service) CreatePin(ctx context.Context, req *seampb.CreatePinRequest) (
 		return nil, err
 	}
 	pin, err := s.newPin(ctx, st, req)
+	if err == nil {
+		err = s.requireHistory(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
 	detail := fmt.Sprintf("%q at %d for %v", pin.Name, pin.Timestamp, time.Duration(req.Ttl))
 	c, err := s.commit(ctx, change{req.Nonce, "pin create", detail, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		if c.Standby.Closed() {
+			return nil, errNoHistory
+		}
 		put, err := c.AddPin(pin)
 		return []*seampb.SystemUpdate_Put{put}, pinError(pin.Name, err)
 	}})
@@ -99,6 +105,21 @@ func (s *Service) newPin(ctx context.Context, st Store, req *seampb.CreatePinReq
 		return nil, status.Errorf(codes.InvalidArgument, "a pin must end within %.0fh of its timestamp", system.MaxPinAge.Hours())
 	}
 	return pin, nil
+}
+
+var errNoHistory = status.Error(codes.FailedPrecondition, "the cluster is a standby, or is being restored, and has no history to pin until that has ended")
+
+// requireHistory fails while a restore loads. It ends that for the first range once it has for all.
+func (s *Service) requireHistory(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	first, err := s.cfg.Cluster.AskLeader(ctx, &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE}})
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "the first range, which holds the pins, does not answer: %v", err)
+	} else if phase := first.Restore.Phase(); phase.Closed() && phase < seampb.Restoration_REVIEW {
+		return errNoHistory
+	}
+	return nil
 }
 
 func checkPinName(name string) error {

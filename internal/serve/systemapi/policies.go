@@ -1,6 +1,7 @@
 package systemapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,11 @@ func (s *Service) SetPolicy(ctx context.Context, req *seampb.SetPolicyRequest) (
 		detail += fmt.Sprintf(" leader-zone=%q", *req.LeaderZone)
 	}
 	span := keys.Span{Start: req.Start, End: req.End}
-	return s.editPolicies(ctx, change{nonce: req.Nonce, action: "policy set", detail: detail}, span, func(ps system.Policies) (system.Policies, error) {
+	changed := system.Fields{Replicas: req.Replicas != nil, LeaderZone: req.LeaderZone != nil, ExpireAfter: req.ExpireAfter != nil}
+	toNothing := system.Fields{
+		Replicas: changed.Replicas && *req.Replicas == 0, LeaderZone: changed.LeaderZone && *req.LeaderZone == "", ExpireAfter: changed.ExpireAfter && *req.ExpireAfter == 0,
+	}
+	return s.editPolicies(ctx, change{nonce: req.Nonce, action: "policy set", detail: detail}, span, changed, toNothing, func(ps system.Policies) (system.Policies, error) {
 		if err := s.checkReplicas(req.GetReplicas()); err != nil {
 			return nil, err
 		}
@@ -62,7 +67,7 @@ func (s *Service) ListPolicies(ctx context.Context, _ *seampb.ListPoliciesReques
 // DropPolicy returns the policies that are left.
 func (s *Service) DropPolicy(ctx context.Context, req *seampb.DropPolicyRequest) (*seampb.Policies, error) {
 	span := keys.Span{Start: req.Start, End: req.End}
-	return s.editPolicies(ctx, change{nonce: req.Nonce, action: "policy drop"}, span, func(ps system.Policies) (system.Policies, error) {
+	return s.editPolicies(ctx, change{nonce: req.Nonce, action: "policy drop"}, span, system.AllFields, system.Fields{}, func(ps system.Policies) (system.Policies, error) {
 		left, err := ps.Without(span)
 		if errors.Is(err, system.ErrNoPolicy) {
 			err = status.Error(codes.NotFound, err.Error())
@@ -71,7 +76,8 @@ func (s *Service) DropPolicy(ctx context.Context, req *seampb.DropPolicyRequest)
 	})
 }
 
-func (s *Service) editPolicies(ctx context.Context, ch change, span keys.Span, edit func(system.Policies) (system.Policies, error)) (*seampb.Policies, error) {
+func (s *Service) editPolicies(ctx context.Context, ch change, span keys.Span, changed, toNothing system.Fields,
+	edit func(system.Policies) (system.Policies, error)) (*seampb.Policies, error) {
 	if max(len(span.Start), len(span.End)) > keys.MaxKeySize {
 		return nil, status.Errorf(codes.InvalidArgument, "a policy's bounds have %d bytes at most", keys.MaxKeySize)
 	} else if span.Empty() {
@@ -83,10 +89,11 @@ func (s *Service) editPolicies(ctx context.Context, ch change, span keys.Span, e
 			return nil, err
 		}
 		put, err := c.SetPolicies(edited)
-		if err != nil {
+		own, errOwn := c.OwnPolicy(span, changed, toNothing)
+		if err := cmp.Or(err, errOwn); err != nil {
 			return nil, status.Error(codes.FailedPrecondition, err.Error())
 		}
-		return []*seampb.SystemUpdate_Put{put}, nil
+		return []*seampb.SystemUpdate_Put{put, own}, nil
 	}
 	return policiesIn(s.commitUndoable(ctx, ch))
 }

@@ -39,6 +39,7 @@ type Cluster interface {
 	CoveringTimestamp(context.Context) (int64, error)
 	// ReadBounds has every range answer at a timestamp, after which none commits a write at or before it.
 	ReadBounds(ctx context.Context, at int64) error
+	AskLeader(context.Context, *seampb.Request) (*seampb.Response, error)
 }
 
 // Store is the node's store, as package store describes it.
@@ -226,7 +227,7 @@ func (s *Service) commit(ctx context.Context, ch change) (*system.Copy, error) {
 		}
 		puts, err := ch.puts(c)
 		return &seampb.SystemUpdate{Puts: append(puts, c.Records.Replace(key, wire.Encode(entry))), Trims: append(slices.Clip(trims), undoTrim)}, err
-	}, system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, string(Admin))
+	}, system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, system.StandbyKey, system.FollowedKey, string(Admin))
 	if err != nil {
 		return nil, err
 	}

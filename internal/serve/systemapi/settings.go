@@ -31,7 +31,11 @@ func (s *Service) ChangeSettings(ctx context.Context, req *seampb.ChangeSettings
 			if err == nil {
 				err = s.checkReplicas(uint32(settings.Default().Over(req.Set).Replicas))
 			}
-			return puts, err
+			if err != nil {
+				return nil, err
+			}
+			own, err := c.OwnSettings(slices.Concat(req.Set, req.Unset))
+			return append(puts, own), err
 		}}))
 }
 
@@ -43,7 +47,11 @@ func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seamp
 	}
 	return settingsIn(s.commit(ctx, change{req.Nonce, "import", strings.Join(other.Settings, " "),
 		func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-			puts, err := putOver(c, c.Settings, c.Policies, other)
+			taken, err := c.Import(other, req.Follows)
+			if err != nil {
+				return nil, err
+			}
+			puts, err := putTaken(c, taken)
 			return append(puts, entries...), err
 		}}))
 }
@@ -70,17 +78,17 @@ func imported(records system.Records) (*system.Copy, []*seampb.SystemUpdate_Put,
 	return other, entries, nil
 }
 
-// putOver gives a cluster another's settings and policies, beneath its own.
-func putOver(c *system.Copy, ownSettings []string, own system.Policies, other *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
-	puts, err := putSettings(c, other.Settings, ownSettings, nil)
+// putTaken gives a cluster another's settings and policies, beneath its own.
+func putTaken(c *system.Copy, taken system.Taken) ([]*seampb.SystemUpdate_Put, error) {
+	puts, err := putSettings(c, taken.Others, taken.Own, nil)
 	if err != nil {
 		return nil, err
 	}
-	policies, err := c.SetPolicies(own.Over(other.Policies))
+	policies, err := c.SetPolicies(taken.Policies)
 	if err != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "with this cluster's own, %v", err)
 	}
-	return append(puts, policies), nil
+	return append(puts, policies, taken.Followed), nil
 }
 
 func putSettings(c *system.Copy, from, set, unset []string) ([]*seampb.SystemUpdate_Put, error) {

@@ -20,15 +20,18 @@ func (s *Service) SwapStandby(ctx context.Context, was, next *seampb.Standby, re
 			return nil, nil
 		}
 		update := &seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{put}}
+		if !next.Closed() {
+			update.Puts = append(update.Puts, c.Records.Replace(system.FollowedKey, nil))
+		}
 		if next.Through == was.GetThrough() {
 			return update, nil
 		}
-		settings, policies, followed, err := c.Own(other)
+		taken, err := c.Follow(other)
 		if err != nil {
 			return nil, err
 		}
-		puts, err := putOver(c, settings, policies, other)
-		update.Puts, update.Trims = append(append(puts, put, followed), entries...), trims
+		puts, err := putTaken(c, taken)
+		update.Puts, update.Trims = append(append(puts, put), entries...), trims
 		return update, err
 	}, system.StandbyKey, system.FollowedKey, system.SettingsKey, system.PoliciesKey)
 	if err != nil {
