@@ -46,11 +46,11 @@ func (w *Write) AsksAboutEffect() bool { return w.GetSubject().GetTimestamp() !=
 
 // Mixed reports whether a request is of several kinds.
 func (r *Request) Mixed() bool {
-	return r != nil && count(r.Write != nil, r.Read != nil, r.RangeOp != nil, r.Txn != nil, r.Reminder != nil, r.Ticket != nil) > 1
+	return r != nil && count(r.Write != nil, r.Read != nil, r.RangeOp != nil, r.Txn != nil, r.Reminder != nil, r.Ticket != nil, r.Tally != nil) > 1
 }
 
 // AboutSession reports whether a request is from one node to another's coordinator.
-func (r *Request) AboutSession() bool { return r.Reminder != nil || r.Ticket != nil }
+func (r *Request) AboutSession() bool { return r.Reminder != nil || r.Ticket != nil || r.Tally != nil }
 
 func count(set ...bool) (n int) {
 	for _, is := range set {

@@ -879,6 +879,8 @@ type Request struct {
 	Reminder *Reminder `protobuf:"bytes,320,opt,name=reminder,proto3" json:"reminder,omitempty"`
 	// Only nodes may ask for one, from cluster version 4 on.
 	Ticket *Ticket `protobuf:"bytes,330,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Only nodes may send one, to the first coordinator. A node of 0.4 refuses it, which does no harm.
+	Tally *Tally `protobuf:"bytes,331,opt,name=tally,proto3" json:"tally,omitempty"`
 	// An operator asks, and is served by a cluster that awaits "seam open". It counts only with an admin's certificate, or without TLS.
 	Admin bool `protobuf:"varint,130,opt,name=admin,proto3" json:"admin,omitempty"`
 	// Comes with a step that passes on what ranges have said: a Commit, or Unlocks. It is the receiving store's incarnation as the
@@ -978,6 +980,13 @@ func (x *Request) GetReminder() *Reminder {
 func (x *Request) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
+	}
+	return nil
+}
+
+func (x *Request) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
 	}
 	return nil
 }
@@ -1922,6 +1931,8 @@ type Response struct {
 	Result *TxnResult `protobuf:"bytes,150,opt,name=result,proto3" json:"result,omitempty"`
 	// The coordinator asks that transactions be spread over all nodes.
 	Spread bool `protobuf:"varint,341,opt,name=spread,proto3" json:"spread,omitempty"`
+	// Otherwise, over so many, from the first coordinator on. With 0 it says nothing. This also answers a Tally.
+	Coordinators uint32 `protobuf:"varint,342,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// That of the store which answered, if the request named another.
 	Incarnation uint64 `protobuf:"fixed64,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The answer to a write that asks.
@@ -2170,6 +2181,13 @@ func (x *Response) GetSpread() bool {
 		return x.Spread
 	}
 	return false
+}
+
+func (x *Response) GetCoordinators() uint32 {
+	if x != nil {
+		return x.Coordinators
+	}
+	return 0
 }
 
 func (x *Response) GetIncarnation() uint64 {
@@ -3605,7 +3623,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
 	"\twitnesses\x18\x03 \x03(\x04R\twitnesses\x12\x13\n" +
-	"\x04more\x18\x98\x02 \x01(\rR\x04more\"\xb7\x03\n" +
+	"\x04more\x18\x98\x02 \x01(\rR\x04more\"\xde\x03\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.seam.v1.WriteR\x05write\x12!\n" +
@@ -3615,7 +3633,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05actor\x18\x8d\x01 \x01(\v2\x0e.seam.v1.ActorR\x05actor\x12&\n" +
 	"\x03txn\x18\x96\x01 \x01(\v2\x13.seam.v1.TxnRequestR\x03txn\x12.\n" +
 	"\breminder\x18\xc0\x02 \x01(\v2\x11.seam.v1.ReminderR\breminder\x12(\n" +
-	"\x06ticket\x18\xca\x02 \x01(\v2\x0f.seam.v1.TicketR\x06ticket\x12\x15\n" +
+	"\x06ticket\x18\xca\x02 \x01(\v2\x0f.seam.v1.TicketR\x06ticket\x12%\n" +
+	"\x05tally\x18\xcb\x02 \x01(\v2\x0e.seam.v1.TallyR\x05tally\x12\x15\n" +
 	"\x05admin\x18\x82\x01 \x01(\bR\x05admin\x12%\n" +
 	"\vincarnation\x18F \x01(\x06H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
 	"\f_incarnation\"\xab\x01\n" +
@@ -3741,7 +3760,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\vCLEAR_DOUBT\x10\x83\x01\x12\t\n" +
 	"\x05LOCKS\x10\x04\x12\b\n" +
 	"\x04KEEP\x10\x05\x12\t\n" +
-	"\x05CHECK\x10\x06\"\xca\b\n" +
+	"\x05CHECK\x10\x06\"\xef\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.seam.v1.ErrorR\x05error\x12\x1c\n" +
@@ -3775,7 +3794,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x04step\x18\xc0\x02 \x01(\v2\x12.seam.v1.StepReplyR\x04step\x12$\n" +
 	"\x05locks\x18\xc1\x02 \x03(\v2\r.seam.v1.LockR\x05locks\x12+\n" +
 	"\x06result\x18\x96\x01 \x01(\v2\x12.seam.v1.TxnResultR\x06result\x12\x17\n" +
-	"\x06spread\x18\xd5\x02 \x01(\bR\x06spread\x12 \n" +
+	"\x06spread\x18\xd5\x02 \x01(\bR\x06spread\x12#\n" +
+	"\fcoordinators\x18\xd6\x02 \x01(\rR\fcoordinators\x12 \n" +
 	"\vincarnation\x18I \x01(\x06R\vincarnation\x120\n" +
 	"\arequest\x18d \x01(\v2\x16.seam.v1.RequestStatusR\arequest\x12+\n" +
 	"\achanges\x18\xac\x02 \x01(\v2\x10.seam.v1.ChangesR\achangesJ\x04\bF\x10I\"\x80\x02\n" +
@@ -3993,23 +4013,24 @@ var file_api_seampb_kv_proto_goTypes = []any{
 	(*Actor)(nil),            // 35: seam.v1.Actor
 	(*Reminder)(nil),         // 36: seam.v1.Reminder
 	(*Ticket)(nil),           // 37: seam.v1.Ticket
-	(*Txn)(nil),              // 38: seam.v1.Txn
-	(*Load)(nil),             // 39: seam.v1.Load
-	(*SessionStep)(nil),      // 40: seam.v1.SessionStep
-	(*Condition)(nil),        // 41: seam.v1.Condition
-	(*ChangesQuery)(nil),     // 42: seam.v1.ChangesQuery
-	(*SystemOp)(nil),         // 43: seam.v1.SystemOp
-	(*RestoreStep)(nil),      // 44: seam.v1.RestoreStep
-	(*Item)(nil),             // 45: seam.v1.Item
-	(*SystemRecord)(nil),     // 46: seam.v1.SystemRecord
-	(*RestoreStatus)(nil),    // 47: seam.v1.RestoreStatus
-	(*Idle)(nil),             // 48: seam.v1.Idle
-	(*StepReply)(nil),        // 49: seam.v1.StepReply
-	(*Lock)(nil),             // 50: seam.v1.Lock
-	(*TxnResult)(nil),        // 51: seam.v1.TxnResult
-	(*Changes)(nil),          // 52: seam.v1.Changes
-	(Decline_Reason)(0),      // 53: seam.v1.Decline.Reason
-	(*Feed)(nil),             // 54: seam.v1.Feed
+	(*Tally)(nil),            // 38: seam.v1.Tally
+	(*Txn)(nil),              // 39: seam.v1.Txn
+	(*Load)(nil),             // 40: seam.v1.Load
+	(*SessionStep)(nil),      // 41: seam.v1.SessionStep
+	(*Condition)(nil),        // 42: seam.v1.Condition
+	(*ChangesQuery)(nil),     // 43: seam.v1.ChangesQuery
+	(*SystemOp)(nil),         // 44: seam.v1.SystemOp
+	(*RestoreStep)(nil),      // 45: seam.v1.RestoreStep
+	(*Item)(nil),             // 46: seam.v1.Item
+	(*SystemRecord)(nil),     // 47: seam.v1.SystemRecord
+	(*RestoreStatus)(nil),    // 48: seam.v1.RestoreStatus
+	(*Idle)(nil),             // 49: seam.v1.Idle
+	(*StepReply)(nil),        // 50: seam.v1.StepReply
+	(*Lock)(nil),             // 51: seam.v1.Lock
+	(*TxnResult)(nil),        // 52: seam.v1.TxnResult
+	(*Changes)(nil),          // 53: seam.v1.Changes
+	(Decline_Reason)(0),      // 54: seam.v1.Decline.Reason
+	(*Feed)(nil),             // 55: seam.v1.Feed
 }
 var file_api_seampb_kv_proto_depIdxs = []int32{
 	12, // 0: seam.v1.RequestBatch.requests:type_name -> seam.v1.Request
@@ -4025,61 +4046,62 @@ var file_api_seampb_kv_proto_depIdxs = []int32{
 	13, // 10: seam.v1.Request.txn:type_name -> seam.v1.TxnRequest
 	36, // 11: seam.v1.Request.reminder:type_name -> seam.v1.Reminder
 	37, // 12: seam.v1.Request.ticket:type_name -> seam.v1.Ticket
-	38, // 13: seam.v1.TxnRequest.txn:type_name -> seam.v1.Txn
-	16, // 14: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
-	39, // 15: seam.v1.Write.load:type_name -> seam.v1.Load
-	40, // 16: seam.v1.Write.step:type_name -> seam.v1.SessionStep
-	15, // 17: seam.v1.Write.subject:type_name -> seam.v1.Subject
-	0,  // 18: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
-	41, // 19: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
-	16, // 20: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
-	1,  // 21: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
-	2,  // 22: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
-	18, // 23: seam.v1.Read.fix:type_name -> seam.v1.Fix
-	42, // 24: seam.v1.Read.changes:type_name -> seam.v1.ChangesQuery
-	3,  // 25: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
-	4,  // 26: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
-	43, // 27: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
-	44, // 28: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
-	22, // 29: seam.v1.Response.error:type_name -> seam.v1.Error
-	45, // 30: seam.v1.Response.item:type_name -> seam.v1.Item
-	45, // 31: seam.v1.Response.items:type_name -> seam.v1.Item
-	26, // 32: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
-	46, // 33: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
-	47, // 34: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
-	48, // 35: seam.v1.Response.idle:type_name -> seam.v1.Idle
-	11, // 36: seam.v1.Response.claim:type_name -> seam.v1.Claim
-	49, // 37: seam.v1.Response.step:type_name -> seam.v1.StepReply
-	50, // 38: seam.v1.Response.locks:type_name -> seam.v1.Lock
-	51, // 39: seam.v1.Response.result:type_name -> seam.v1.TxnResult
-	21, // 40: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
-	52, // 41: seam.v1.Response.changes:type_name -> seam.v1.Changes
-	5,  // 42: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
-	6,  // 43: seam.v1.Error.code:type_name -> seam.v1.Error.Code
-	25, // 44: seam.v1.Error.route:type_name -> seam.v1.Route
-	53, // 45: seam.v1.Error.declined:type_name -> seam.v1.Decline.Reason
-	24, // 46: seam.v1.Descriptor.members:type_name -> seam.v1.Member
-	23, // 47: seam.v1.Route.range:type_name -> seam.v1.Descriptor
-	25, // 48: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
-	23, // 49: seam.v1.ReplicaInfo.logged_range:type_name -> seam.v1.Descriptor
-	28, // 50: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
-	54, // 51: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
-	25, // 52: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
-	33, // 53: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
-	30, // 54: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
-	28, // 55: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
-	31, // 56: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
-	28, // 57: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
-	32, // 58: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
-	7,  // 59: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
-	27, // 60: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
-	8,  // 61: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
-	29, // 62: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
-	61, // [61:63] is the sub-list for method output_type
-	59, // [59:61] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	38, // 13: seam.v1.Request.tally:type_name -> seam.v1.Tally
+	39, // 14: seam.v1.TxnRequest.txn:type_name -> seam.v1.Txn
+	16, // 15: seam.v1.Write.mutation:type_name -> seam.v1.Mutation
+	40, // 16: seam.v1.Write.load:type_name -> seam.v1.Load
+	41, // 17: seam.v1.Write.step:type_name -> seam.v1.SessionStep
+	15, // 18: seam.v1.Write.subject:type_name -> seam.v1.Subject
+	0,  // 19: seam.v1.Mutation.kind:type_name -> seam.v1.Mutation.Kind
+	42, // 20: seam.v1.Mutation.conditions:type_name -> seam.v1.Condition
+	16, // 21: seam.v1.Mutation.otherwise:type_name -> seam.v1.Mutation
+	1,  // 22: seam.v1.Read.mode:type_name -> seam.v1.Read.Mode
+	2,  // 23: seam.v1.Read.shape:type_name -> seam.v1.Read.Shape
+	18, // 24: seam.v1.Read.fix:type_name -> seam.v1.Fix
+	43, // 25: seam.v1.Read.changes:type_name -> seam.v1.ChangesQuery
+	3,  // 26: seam.v1.Fix.step:type_name -> seam.v1.Fix.Step
+	4,  // 27: seam.v1.RangeOp.kind:type_name -> seam.v1.RangeOp.Kind
+	44, // 28: seam.v1.RangeOp.system:type_name -> seam.v1.SystemOp
+	45, // 29: seam.v1.RangeOp.restore:type_name -> seam.v1.RestoreStep
+	22, // 30: seam.v1.Response.error:type_name -> seam.v1.Error
+	46, // 31: seam.v1.Response.item:type_name -> seam.v1.Item
+	46, // 32: seam.v1.Response.items:type_name -> seam.v1.Item
+	26, // 33: seam.v1.Response.replica:type_name -> seam.v1.ReplicaInfo
+	47, // 34: seam.v1.Response.system:type_name -> seam.v1.SystemRecord
+	48, // 35: seam.v1.Response.restore:type_name -> seam.v1.RestoreStatus
+	49, // 36: seam.v1.Response.idle:type_name -> seam.v1.Idle
+	11, // 37: seam.v1.Response.claim:type_name -> seam.v1.Claim
+	50, // 38: seam.v1.Response.step:type_name -> seam.v1.StepReply
+	51, // 39: seam.v1.Response.locks:type_name -> seam.v1.Lock
+	52, // 40: seam.v1.Response.result:type_name -> seam.v1.TxnResult
+	21, // 41: seam.v1.Response.request:type_name -> seam.v1.RequestStatus
+	53, // 42: seam.v1.Response.changes:type_name -> seam.v1.Changes
+	5,  // 43: seam.v1.RequestStatus.state:type_name -> seam.v1.RequestStatus.State
+	6,  // 44: seam.v1.Error.code:type_name -> seam.v1.Error.Code
+	25, // 45: seam.v1.Error.route:type_name -> seam.v1.Route
+	54, // 46: seam.v1.Error.declined:type_name -> seam.v1.Decline.Reason
+	24, // 47: seam.v1.Descriptor.members:type_name -> seam.v1.Member
+	23, // 48: seam.v1.Route.range:type_name -> seam.v1.Descriptor
+	25, // 49: seam.v1.ReplicaInfo.route:type_name -> seam.v1.Route
+	23, // 50: seam.v1.ReplicaInfo.logged_range:type_name -> seam.v1.Descriptor
+	28, // 51: seam.v1.RoutesRequest.vouch:type_name -> seam.v1.Process
+	55, // 52: seam.v1.RoutesRequest.slowest_feed:type_name -> seam.v1.Feed
+	25, // 53: seam.v1.RoutesResponse.routes:type_name -> seam.v1.Route
+	33, // 54: seam.v1.RoutesResponse.addresses:type_name -> seam.v1.Address
+	30, // 55: seam.v1.RoutesResponse.high_water:type_name -> seam.v1.HighWater
+	28, // 56: seam.v1.RoutesResponse.process:type_name -> seam.v1.Process
+	31, // 57: seam.v1.HighWater.voters:type_name -> seam.v1.VoterSets
+	28, // 58: seam.v1.HighWater.fellows:type_name -> seam.v1.Process
+	32, // 59: seam.v1.VoterSets.sets:type_name -> seam.v1.VoterSet
+	7,  // 60: seam.v1.KV.Stream:input_type -> seam.v1.RequestBatch
+	27, // 61: seam.v1.KV.Routes:input_type -> seam.v1.RoutesRequest
+	8,  // 62: seam.v1.KV.Stream:output_type -> seam.v1.ResponseBatch
+	29, // 63: seam.v1.KV.Routes:output_type -> seam.v1.RoutesResponse
+	62, // [62:64] is the sub-list for method output_type
+	60, // [60:62] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_kv_proto_init() }

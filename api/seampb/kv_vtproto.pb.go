@@ -165,6 +165,7 @@ func (m *Request) CloneVT() *Request {
 	r.Txn = m.Txn.CloneVT()
 	r.Reminder = m.Reminder.CloneVT()
 	r.Ticket = m.Ticket.CloneVT()
+	r.Tally = m.Tally.CloneVT()
 	r.Admin = m.Admin
 	if rhs := m.Incarnation; rhs != nil {
 		tmpVal := *rhs
@@ -447,6 +448,7 @@ func (m *Response) CloneVT() *Response {
 	r.Step = m.Step.CloneVT()
 	r.Result = m.Result.CloneVT()
 	r.Spread = m.Spread
+	r.Coordinators = m.Coordinators
 	r.Incarnation = m.Incarnation
 	r.Request = m.Request.CloneVT()
 	r.Changes = m.Changes.CloneVT()
@@ -1146,6 +1148,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.Ticket.EqualVT(that.Ticket) {
 		return false
 	}
+	if !this.Tally.EqualVT(that.Tally) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1616,6 +1621,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if this.Spread != that.Spread {
+		return false
+	}
+	if this.Coordinators != that.Coordinators {
 		return false
 	}
 	if this.AboveCeiling != that.AboveCeiling {
@@ -2648,6 +2656,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tally != nil {
+		size, err := m.Tally.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.Ticket != nil {
 		size, err := m.Ticket.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3628,6 +3648,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Coordinators != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Coordinators))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Spread {
 		i--
@@ -5447,6 +5474,10 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Ticket.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Tally != nil {
+		l = m.Tally.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5857,6 +5888,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Spread {
 		n += 3
+	}
+	if m.Coordinators != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Coordinators))
 	}
 	if m.AboveCeiling {
 		n += 3
@@ -7538,6 +7572,42 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Ticket = &Ticket{}
 			}
 			if err := m.Ticket.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 331:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Tally == nil {
+				m.Tally = &Tally{}
+			}
+			if err := m.Tally.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10245,6 +10315,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Spread = bool(v != 0)
+		case 342:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Coordinators", wireType)
+			}
+			m.Coordinators = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Coordinators |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AboveCeiling", wireType)
@@ -14962,6 +15051,42 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 331:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Tally == nil {
+				m.Tally = &Tally{}
+			}
+			if err := m.Tally.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17630,6 +17755,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Spread = bool(v != 0)
+		case 342:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Coordinators", wireType)
+			}
+			m.Coordinators = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Coordinators |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AboveCeiling", wireType)

@@ -714,6 +714,103 @@ func (x *Ticket) GetThrough() int64 {
 	return 0
 }
 
+// Tally is what a coordinator has done lately. By those of all, the first decides how many there should be.
+type Tally struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and the same in all of a process's.
+	Coordinator uint64 `protobuf:"fixed64,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	// The time that it covers, in nanoseconds.
+	Took         int64  `protobuf:"varint,2,opt,name=took,proto3" json:"took,omitempty"`
+	Transactions uint64 `protobuf:"varint,3,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	Batches      uint64 `protobuf:"varint,4,opt,name=batches,proto3" json:"batches,omitempty"`
+	// How many transactions were answered, and how long their callers had waited in all.
+	Answered uint64 `protobuf:"varint,5,opt,name=answered,proto3" json:"answered,omitempty"`
+	Waited   int64  `protobuf:"varint,6,opt,name=waited,proto3" json:"waited,omitempty"`
+	// How many were refused for overload, or ran out of time.
+	Refused       uint64 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_api_seampb_steps_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_steps_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_api_seampb_steps_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Tally) GetCoordinator() uint64 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *Tally) GetTook() int64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
+}
+
+func (x *Tally) GetTransactions() uint64 {
+	if x != nil {
+		return x.Transactions
+	}
+	return 0
+}
+
+func (x *Tally) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *Tally) GetAnswered() uint64 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
+func (x *Tally) GetWaited() int64 {
+	if x != nil {
+		return x.Waited
+	}
+	return 0
+}
+
+func (x *Tally) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
 // Lock is one as a range lists it.
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -731,7 +828,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_api_seampb_steps_proto_msgTypes[6]
+	mi := &file_api_seampb_steps_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +840,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_steps_proto_msgTypes[6]
+	mi := &file_api_seampb_steps_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +853,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_api_seampb_steps_proto_rawDescGZIP(), []int{6}
+	return file_api_seampb_steps_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -860,7 +957,15 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\tsequencer\x18\x01 \x01(\x06R\tsequencer\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x10R\x04from\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x10R\athrough\"\x8b\x01\n" +
+	"\athrough\x18\x04 \x01(\x10R\athrough\"\xc9\x01\n" +
+	"\x05Tally\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\x06R\vcoordinator\x12\x12\n" +
+	"\x04took\x18\x02 \x01(\x03R\x04took\x12\"\n" +
+	"\ftransactions\x18\x03 \x01(\x04R\ftransactions\x12\x18\n" +
+	"\abatches\x18\x04 \x01(\x04R\abatches\x12\x1a\n" +
+	"\banswered\x18\x05 \x01(\x04R\banswered\x12\x16\n" +
+	"\x06waited\x18\x06 \x01(\x03R\x06waited\x12\x18\n" +
+	"\arefused\x18\a \x01(\x04R\arefused\"\x8b\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12*\n" +
@@ -882,7 +987,7 @@ func file_api_seampb_steps_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_steps_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_seampb_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_seampb_steps_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_seampb_steps_proto_goTypes = []any{
 	(SessionStep_Kind)(0), // 0: seam.v1.SessionStep.Kind
 	(StepReply_Status)(0), // 1: seam.v1.StepReply.Status
@@ -892,7 +997,8 @@ var file_api_seampb_steps_proto_goTypes = []any{
 	(*RequestMemory)(nil), // 5: seam.v1.RequestMemory
 	(*Reminder)(nil),      // 6: seam.v1.Reminder
 	(*Ticket)(nil),        // 7: seam.v1.Ticket
-	(*Lock)(nil),          // 8: seam.v1.Lock
+	(*Tally)(nil),         // 8: seam.v1.Tally
+	(*Lock)(nil),          // 9: seam.v1.Lock
 }
 var file_api_seampb_steps_proto_depIdxs = []int32{
 	0, // 0: seam.v1.SessionStep.kind:type_name -> seam.v1.SessionStep.Kind
@@ -914,14 +1020,14 @@ func file_api_seampb_steps_proto_init() {
 	if File_api_seampb_steps_proto != nil {
 		return
 	}
-	file_api_seampb_steps_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_seampb_steps_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_steps_proto_rawDesc), len(file_api_seampb_steps_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -196,7 +196,7 @@ func (k *call) admit() bool {
 
 // admitAs is admit for a call that has been counted, and made so many pending.
 func (k *call) admitAs(pending int64) bool {
-	if pending > int64(k.c.config.MaxPending) && k.req.Write.GetStep() == nil && k.req.Ticket == nil { // transactions that queue must leave room for their steps
+	if pending > int64(k.c.config.MaxPending) && k.req.Write.GetStep() == nil && !k.req.AboutSession() { // transactions that queue must leave room for their steps
 		k.finish(nil, errTooManyPending)
 		return false
 	}
@@ -275,8 +275,9 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	k.c.pending.Add(-1)
 	if step := k.step; step != nil {
 		k.countAt(nil)
-		if k.c.routes.Learn(resp.GetReplica().GetRoute()); resp.GetSpread() {
-			k.c.candidates.spreading.heed(k.c.clock.mono())
+		k.c.routes.Learn(resp.GetReplica().GetRoute())
+		if width := widthIn(resp); width != 0 {
+			k.c.candidates.spreading.heed(k.c.clock.mono(), width)
 		}
 		if incarnation := resp.GetIncarnation(); incarnation != 0 {
 			k.c.nodes.hear(map[uint64]uint64{k.store: incarnation}) // even if another store has taken its address, as a route may never say

@@ -99,6 +99,22 @@ func (c *Client) GoTicket(asked *seampb.Ticket, moveOn bool, then func(*seampb.T
 	k.start()
 }
 
+// GoTally is too. It tells the first coordinator what this node's has done, once. If that says how many there should be, then is told.
+func (c *Client) GoTally(t *seampb.Tally, then func(width int)) {
+	n := c.candidates.choose(c.clock.mono(), 0)
+	if n == nil {
+		return
+	}
+	k := c.newCall(c.lifetime)
+	k.req.Tally, k.target = t, target{addr: n.addr, only: true}
+	k.step = func(resp *seampb.Response, _ error) {
+		if width := resp.GetCoordinators(); width != 0 {
+			then(int(width))
+		}
+	}
+	k.start()
+}
+
 // Heard is too. It takes what the node knows of the stores, and returns the incarnation in which each was last heard of. That must not be changed.
 func (c *Client) Heard(known []*seampb.Address) map[uint64]uint64 {
 	c.nodes.learn(known)

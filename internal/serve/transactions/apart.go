@@ -31,7 +31,7 @@ func (k *call) rejoins(resp *seampb.Response) bool {
 		return false
 	}
 	s.together.Store(int64(time.Since(s.epoch) + apartRest))
-	again := &call{s: s, ctx: k.ctx, respond: k.respond}
+	again := &call{s: s, ctx: k.ctx, respond: k.respond, asked: k.asked}
 	again.Caller, again.Share, again.Admin = again, k.Share, k.Admin
 	again.Arrived, again.Deadline, again.SurveyDeadline = k.Arrived, k.Deadline, k.SurveyDeadline
 	return again.Plan(k.Request()) == nil && s.post(again, nil)

@@ -1,47 +1,117 @@
 package transactions
 
 import (
-	"strings"
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
-func TestSpreadingBeginsUnderALastingLoadAndEndsWithIt(t *testing.T) {
+// A pretend cluster has a queue, and coordinators whose rounds take longer the more of them there are.
+type pretend struct {
+	nodes int
+	// capacity is what so many coordinators carry each second.
+	capacity func(width int) float64
+	rnd      *rand.Rand
+
+	first   spreader
+	now     time.Duration
+	waiting float64
+}
+
+func newPretend(seed uint64, nodes int, capacity func(int) float64) *pretend {
+	return &pretend{nodes: nodes, capacity: capacity, rnd: rand.New(rand.NewPCG(seed, 0)), now: time.Minute}
+}
+
+func (p *pretend) width() int { return max(p.first.widthAt(p.now), 1) }
+
+// offer runs a load for a while, with a share of the capacity. It returns the rates of those served and refused.
+func (p *pretend) offer(rate float64, length time.Duration, health float64) (served, refused float64) {
+	for end := p.now + length; p.now < end; {
+		p.now += window
+		width := p.width()
+		most := p.capacity(width) * health * (0.9 + 0.2*p.rnd.Float64())
+		p.waiting += rate * window.Seconds()
+		done := min(p.waiting, most*window.Seconds())
+		lost := max(p.waiting-done-2*most, 0)
+		p.waiting -= done + lost
+		served, refused = served+done, refused+lost
+		round := min(0.01/max(1-rate/most, 0.1), window.Seconds())
+		latency := time.Duration((2*round + p.waiting/most) * 1e9)
+		for i := range width {
+			each := uint64(done) / uint64(width)
+			p.first.steer(p.now, &seampb.Tally{
+				Coordinator: uint64(i), Took: int64(window), Transactions: each, Batches: uint64(window.Seconds() / round),
+				Answered: each, Waited: int64(each) * int64(latency), Refused: uint64(lost) / uint64(width),
+			}, 400, p.nodes)
+		}
+	}
+	return served / length.Seconds(), refused / length.Seconds()
+}
+
+// bestAt is a cluster that gains by more coordinators up to some number, and then loses.
+func bestAt(best int) func(int) float64 {
+	return func(width int) float64 {
+		if width <= best {
+			return 20_000 * float64(1+width) / 2
+		}
+		return 20_000 * float64(1+best) / 2 * (0.4 + 0.6*float64(best)/float64(width))
+	}
+}
+
+func eachCluster(t *testing.T, test func(p *pretend, peak float64) (wrong bool)) {
+	for _, c := range []struct{ nodes, best int }{{3, 3}, {5, 5}, {18, 6}, {18, 18}, {54, 1}, {100, 3}, {100, 24}} {
+		for seed := range uint64(20) {
+			if p := newPretend(seed, c.nodes, bestAt(c.best)); test(p, p.capacity(c.best)) {
+				t.Errorf("%+v, with seed %d, ended with %d coordinators", c, seed, p.width())
+			}
+		}
+	}
+}
+
+func TestPastItsPeakAClusterServesAboutItsPeak(t *testing.T) {
+	eachCluster(t, func(p *pretend, peak float64) bool {
+		p.offer(2*peak, 10*time.Second, 1)
+		served, _ := p.offer(2*peak, time.Minute, 1)
+		return served < 0.9*peak || served < 0.94*p.capacity(1)
+	})
+}
+
+func TestLoadIsCarriedAgainAfterABurstOrAFault(t *testing.T) {
+	for _, c := range []struct{ times, health float64 }{{3, 1}, {1, 0.01}, {1, 0.3}} {
+		eachCluster(t, func(p *pretend, peak float64) bool {
+			load := 0.7 * peak
+			p.offer(load, 30*time.Second, 1)
+			p.offer(c.times*load, time.Duration(3+p.rnd.IntN(20))*time.Second, c.health)
+			p.offer(load, 10*time.Second, 1)
+			_, refused := p.offer(load, time.Minute, 1)
+			return refused > 0
+		})
+	}
+}
+
+func TestOneCoordinatorHasALightLoad(t *testing.T) {
+	eachCluster(t, func(p *pretend, peak float64) bool {
+		p.offer(5000, 10*time.Second, 1)
+		before := p.width()
+		p.offer(peak, 10*time.Second, 1)
+		p.offer(5000, 15*time.Second, 1)
+		return before != 1 || p.width() != 1
+	})
+}
+
+func TestNextInLineGoesOnWithAsManyCoordinators(t *testing.T) {
 	var s spreader
-	var now time.Duration
-	var transactions, batches uint64
-	for _, c := range []struct {
-		what        string
-		windows     int
-		size        uint64
-		spread      bool
-		from, nodes int64
-		asks        bool
-	}{
-		{"small batches", 30, 399, false, 400, 3, false},
-		{"a stall", fullWindows - 1, 4000, false, 400, 3, false},
-		{"small batches again", 1, 10, false, 400, 3, false},
-		{"one node", 30, 4000, false, 400, 1, false},
-		{"turned off", 30, 4000, true, 0, 3, false},
-		{"large batches", fullWindows, 400, false, 400, 3, true},
-		{"its share of those", 30, 70, true, 400, 3, true},
-		{"a lull", 3, 5, true, 400, 3, true},
-		{"a light load", 30, 10, true, 400, 3, false},
-		{"slow rounds", 30, 4000, true, 400, 3, false},
-		{"slow rounds among many nodes", fullWindows, 4000, false, 400, 18, true},
-	} {
-		for range c.windows {
-			if strings.HasPrefix(c.what, "slow rounds") {
-				now += 2 * slowRound
-			}
-			if c.spread {
-				s.see(now)
-			}
-			now, transactions, batches = now+window, transactions+c.size, batches+1
-			s.review(now, transactions, batches, c.from, c.nodes)
-		}
-		if shares, asks := s.at(now); asks != c.asks || !shares && c.spread {
-			t.Errorf("after %s it shares: %t, and asks: %t", c.what, shares, asks)
-		}
+	s.follow(time.Minute, 12)
+	if s.steer(time.Minute+window, new(seampb.Tally), 400, 50); s.widthAt(time.Minute+window) != 12 || !s.shares(time.Minute+lasts) {
+		t.Errorf("it has %d", s.width)
+	}
+	if s.steer(2*time.Minute, new(seampb.Tally), 400, 50); s.width != 1 || s.shares(2*time.Minute) {
+		t.Errorf("after a rest it has %d", s.width)
+	}
+	s.follow(3*time.Minute, 12)
+	if s.steer(3*time.Minute, new(seampb.Tally), 0, 50); s.width != 1 {
+		t.Errorf("with spreading turned off it has %d", s.width)
 	}
 }

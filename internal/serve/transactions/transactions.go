@@ -71,7 +71,9 @@ type Service struct {
 	// These belong to the goroutine.
 	logic *coordinator.Coordinator
 	done  []*call
-	asks  bool // for spreading
+	// now is when it last woke.
+	now    time.Duration
+	advice advice
 	// round has the small steps of one, so that each store gets its share at once, and logs it with one sync.
 	round *client.Batch
 }
@@ -87,8 +89,9 @@ type call struct {
 	s       *Service
 	ctx     context.Context
 	respond func(*seampb.Response)
-	// spreads is set if its answer is to ask for that.
-	spreads bool
+	// asked is when its client was, as a time of the service's.
+	asked  time.Duration
+	advice advice
 }
 
 func (k *call) answer() {
@@ -96,13 +99,18 @@ func (k *call) answer() {
 	if k.rejoins(resp) {
 		return
 	}
-	resp.Spread = k.spreads
+	resp.Spread, resp.Coordinators = k.advice.everyone, k.advice.width
 	k.s.count(k.Request(), k, resp)
 	k.respond(resp)
 }
 
-func (k *call) Gone() bool                    { return k.ctx.Err() != nil }
-func (k *call) Done(*coordinator.Transaction) { k.s.done, k.spreads = append(k.s.done, k), k.s.asks }
+func (k *call) Gone() bool { return k.ctx.Err() != nil }
+
+func (k *call) Done(*coordinator.Transaction) {
+	s := k.s
+	s.done, k.advice = append(s.done, k), s.advice
+	s.spreader.count(s.now-k.asked, k.Failure(), s.now >= k.Deadline)
+}
 
 // New returns a service, which needs Run.
 func New(cfg Config) *Service {
@@ -120,13 +128,16 @@ func newService(cfg Config, epoch time.Time) *Service {
 
 var errStopped = &seampb.Error{Message: "the node is stopping", Unfit: true}
 
-// Serve takes a transaction, a reminder or a request for a ticket, which it keeps, and responds once.
+// Serve takes a transaction, a reminder, a tally or a request for a ticket, which it keeps, and responds once.
 func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
 	if r := req.Reminder; r != nil {
 		s.remind(r, respond)
 		return
 	} else if req.Ticket != nil {
 		respond(s.issue(req.Ticket))
+		return
+	} else if req.Tally != nil {
+		s.hear(req.Tally.CloneVT(), respond)
 		return
 	} else if s.cfg.Client.Forward(ctx, req, respond) {
 		return
@@ -142,6 +153,7 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 		s.cfg.NoteKeys(req.Txn.Txn)
 	}
 	k.Caller, k.Share, k.Admin, k.Arrived = k, share, req.Admin, time.Since(s.epoch)
+	k.asked = k.Arrived - time.Duration(max(req.Txn.Txn.Age, 0))
 	k.Deadline = k.Arrived + min(time.Duration(req.Txn.Timeout), longestTurn)
 	k.SurveyDeadline = k.Arrived + min(time.Duration(req.Txn.SurveyTimeout), longestTurn)
 	if k.s = s.coordinatorFor(k); k.s == s {
@@ -162,19 +174,11 @@ func (s *Service) issue(asked *seampb.Ticket) *seampb.Response {
 // share has a call take add locks, if other nodes are likely to be coordinating.
 func (s *Service) share(k *call, spread bool) {
 	if spread {
-		s.spreader.see(k.Arrived)
+		s.spreader.share(k.Arrived)
 	}
-	if shares, _ := s.spreading(k.Arrived); shares {
+	if s.shares(k.Arrived) {
 		k.ShareKeys(spread && s.cfg.Outranked())
 	}
-}
-
-// spreading reports whether other nodes are likely to be coordinating, and whether they should be.
-func (s *Service) spreading(now time.Duration) (shares, asks bool) {
-	if s.cfg.SpreadFrom() == 1 {
-		return true, true
-	}
-	return s.spreader.at(now)
 }
 
 // Prove is that of the coordinator. It keeps the status, and does not block.
@@ -256,6 +260,7 @@ func (s *Service) run(ctx context.Context) {
 		s.mu.Lock()
 		taken, s.inbox, s.stopped = s.inbox, taken, stopped
 		s.mu.Unlock()
+		s.now = time.Since(s.epoch)
 		for _, k := range taken.calls {
 			s.logic.Submit(&k.Transaction)
 		}
@@ -265,7 +270,7 @@ func (s *Service) run(ctx context.Context) {
 		clear(taken.calls)
 		clear(taken.events)
 		taken = inbox{taken.calls[:0], taken.events[:0]}
-		s.logic.Shares, s.asks = s.spreading(time.Since(s.epoch))
+		s.logic.Shares, s.advice = s.shares(s.now), s.advise()
 		if s.answer(); stopped {
 			s.logic.Stop()
 		} else {
@@ -273,9 +278,7 @@ func (s *Service) run(ctx context.Context) {
 		}
 		s.round.Flush()
 		s.answer()
-		if now := time.Since(s.epoch); s.spreader.isDue(now) {
-			s.spreader.review(now, s.logic.Stats.Transactions, s.logic.Stats.Batches, s.cfg.SpreadFrom(), int64(s.cfg.Client.Coordinators()))
-		}
+		s.review()
 		s.mu.Lock()
 		s.stats, s.nonces = s.logic.Stats, s.logic.Nonces(s.nonces[:0])
 		s.mu.Unlock()

@@ -135,6 +135,9 @@ func (t *Transaction) Outcome() *seampb.Outcome { return &t.run.Outcome }
 // Pause is how long the answer of a transaction that is done should be kept back, to slow its caller (R17).
 func (t *Transaction) Pause() time.Duration { return t.pause }
 
+// Failure is the error of a transaction that is done, or nil.
+func (t *Transaction) Failure() *seampb.Error { return t.err }
+
 // Response returns the answer of a transaction that is done.
 func (t *Transaction) Response() *seampb.Response {
 	if t.err != nil {
