@@ -23,7 +23,8 @@ const (
 	// may have spoiled it. It is trusted until lastRetry if the present rung did alike before it and after.
 	trustedInOverload, slowLatency = 4 * time.Second, time.Second
 	// Rates differ clearly by so many times.
-	clearly = 1.25
+	clearly       = 1.25
+	shortestTrial = time.Second
 )
 
 // A sample is what all the coordinators together have done in a few rounds.
@@ -93,8 +94,7 @@ func (l *ladder) take(now time.Duration, s sample, from float64, nodes int) {
 	if l.gains >= samplesToProve {
 		here.retry = 0
 	}
-	// A trial that clearly loses is cut short.
-	judged := len(l.recent) == samplesKept || !gains && l.gains == 0 && clearly*best.rate < l.rungs[l.level-1].best.rate
+	judged := len(l.recent) == samplesKept || !gains && l.losesClearly(now, best)
 	switch {
 	case gains && l.isBehind(from) && widthOf(l.level, nodes) < nodes && l.mayClimb(now, best):
 		l.step(now, best, +1)
@@ -119,6 +119,12 @@ func (l *ladder) isBehind(from float64) bool {
 	}
 	before, last := l.recent[len(l.recent)-2], l.recent[len(l.recent)-1]
 	return min(before.batch, last.batch) >= from && last.latency.Seconds() > catchingUp*before.latency.Seconds()
+}
+
+// losesClearly cuts a trial short, once the new coordinators have had time to get going.
+func (l *ladder) losesClearly(now time.Duration, best sample) bool {
+	below := &l.rungs[l.level-1]
+	return l.gains == 0 && now >= below.leftAt+shortestTrial && clearly*best.rate < below.best.rate
 }
 
 func (l *ladder) step(now time.Duration, best sample, by int) {

@@ -126,7 +126,7 @@ func (s *spreader) sample(now time.Duration) (taken sample, whole bool) {
 	var all seampb.Tally
 	for _, t := range s.tallies {
 		addTally(&all, t)
-		taken.rate += float64(t.Transactions) / max(time.Duration(t.Took), window).Seconds()
+		taken.rate += float64(t.Transactions) / max(time.Duration(t.Took), (now-s.sampleBegan)*3/4).Seconds() // one may have been at work for only a moment
 	}
 	taken.batch, taken.latency = float64(all.Transactions)/float64(max(all.Batches, 1)), longestCounted
 	if all.Answered > 0 {
