@@ -46,7 +46,7 @@ func (s *Settings) Definitions() []Definition {
 		{"replicas.first", "the least replicas of the first range, which holds the settings, and of those that decide spread transactions, wherever there are enough machines: 3 or 5", replicas{count{&s.FirstReplicas, 3}}},
 		{"snapshot.max-staged-bytes", "space for snapshots that are received and not yet installed", size{&s.SnapshotBudget, 8 << 10}},
 		{"snapshot.rate", "bytes of snapshots that a node sends in a second", size{&s.SnapshotRate, 8 << 10}},
-		{"txn.spread-from", "every node coordinates transactions once the first one's batches have this many; 0 is never, and 1 always", count{&s.TxnSpreadFrom, 0}},
+		{"txn.spread-from", "more nodes coordinate transactions, if that gains, once the batches have this many; 0 is never, and 1 is every node always", count{&s.TxnSpreadFrom, 0}},
 		{"backup.rate", "bytes that a node reads in a second for backups; the changes of a following backup have no limit", size{&s.BackupRate, 128 << 10}},
 	}
 }

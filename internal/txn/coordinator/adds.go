@@ -9,7 +9,7 @@ import (
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
-// While every node coordinates, a quiet leg takes an add lock (R60). It runs only if it fits in the lock's allowance, which can
+// While several nodes coordinate, a quiet leg takes an add lock (R60). It runs only if it fits in the lock's allowance, which can
 // prove that it succeeds and never that it fails (R61). Whatever needs a busy key to itself goes to the first coordinator,
 // where it shares one exclusive lock with its like. Only that one waits in line at the ranges.
 
