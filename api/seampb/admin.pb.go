@@ -1595,11 +1595,13 @@ func (x *Sample) GetTransactionP99() float32 {
 
 // Event is a line of a node's log.
 type Event struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
-	Level         string                 `protobuf:"bytes,2,opt,name=level,proto3" json:"level,omitempty"`
-	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Detail        string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Time    int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
+	Level   string                 `protobuf:"bytes,2,opt,name=level,proto3" json:"level,omitempty"`
+	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Detail  string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// It says who did what, as the audit trail does, and so is for admins alone.
+	Audited       bool `protobuf:"varint,5,opt,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1660,6 +1662,13 @@ func (x *Event) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Event) GetAudited() bool {
+	if x != nil {
+		return x.Audited
+	}
+	return false
 }
 
 // Activity counts what a node has done since it started, as its metrics do.
@@ -2337,12 +2346,13 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\twrite_p99\x18\x06 \x01(\x02R\bwriteP99\x12 \n" +
 	"\vunavailable\x18\a \x01(\rR\vunavailable\x12\"\n" +
 	"\ftransactions\x18\b \x01(\x02R\ftransactions\x12'\n" +
-	"\x0ftransaction_p99\x18\t \x01(\x02R\x0etransactionP99\"c\n" +
+	"\x0ftransaction_p99\x18\t \x01(\x02R\x0etransactionP99\"}\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\tR\x05level\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xd2\x03\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x18\n" +
+	"\aaudited\x18\x05 \x01(\bR\aaudited\"\xd2\x03\n" +
 	"\bActivity\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12%\n" +
 	"\x0efollower_reads\x18\x02 \x01(\x04R\rfollowerReads\x12\x16\n" +

@@ -183,9 +183,11 @@ func (x *SystemOp) GetPrefixes() []string {
 
 // SystemUpdate is applied whole or not at all.
 type SystemUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Puts          []*SystemUpdate_Put    `protobuf:"bytes,1,rep,name=puts,proto3" json:"puts,omitempty"`
-	Trims         []*SystemUpdate_Trim   `protobuf:"bytes,2,rep,name=trims,proto3" json:"trims,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Puts  []*SystemUpdate_Put    `protobuf:"bytes,1,rep,name=puts,proto3" json:"puts,omitempty"`
+	Trims []*SystemUpdate_Trim   `protobuf:"bytes,2,rep,name=trims,proto3" json:"trims,omitempty"`
+	// The update comes to nothing if the records would then take more than this, or than 256 KiB if it is 0. It needs version 5.
+	MaxBytes      uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *SystemUpdate) GetTrims() []*SystemUpdate_Trim {
 		return x.Trims
 	}
 	return nil
+}
+
+func (x *SystemUpdate) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 // ClusterSettings is the record "settings".
@@ -1943,10 +1952,11 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"U\n" +
 	"\bSystemOp\x12-\n" +
 	"\x06update\x18\x01 \x01(\v2\x15.seam.v1.SystemUpdateR\x06update\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\tR\bprefixes\"\xa6\x02\n" +
+	"\bprefixes\x18\x02 \x03(\tR\bprefixes\"\xc3\x02\n" +
 	"\fSystemUpdate\x12-\n" +
 	"\x04puts\x18\x01 \x03(\v2\x19.seam.v1.SystemUpdate.PutR\x04puts\x120\n" +
-	"\x05trims\x18\x02 \x03(\v2\x1a.seam.v1.SystemUpdate.TrimR\x05trims\x1ax\n" +
+	"\x05trims\x18\x02 \x03(\v2\x1a.seam.v1.SystemUpdate.TrimR\x05trims\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x1ax\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1f\n" +

@@ -116,6 +116,7 @@ func (m *SystemUpdate) CloneVT() *SystemUpdate {
 		return (*SystemUpdate)(nil)
 	}
 	r := new(SystemUpdate)
+	r.MaxBytes = m.MaxBytes
 	if rhs := m.Puts; rhs != nil {
 		tmpContainer := make([]*SystemUpdate_Put, len(rhs))
 		for k, v := range rhs {
@@ -817,6 +818,9 @@ func (this *SystemUpdate) EqualVT(that *SystemUpdate) bool {
 				return false
 			}
 		}
+	}
+	if this.MaxBytes != that.MaxBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1890,6 +1894,11 @@ func (m *SystemUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Trims) > 0 {
 		for iNdEx := len(m.Trims) - 1; iNdEx >= 0; iNdEx-- {
@@ -3440,6 +3449,9 @@ func (m *SystemUpdate) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MaxBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4637,6 +4649,25 @@ func (m *SystemUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)
+			}
+			m.MaxBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8685,6 +8716,25 @@ func (m *SystemUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)
+			}
+			m.MaxBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

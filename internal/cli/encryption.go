@@ -9,7 +9,7 @@ import (
 	"github.com/seamkv/seam/internal/storage/place"
 )
 
-const encryptToFlag, identityFlag = "encrypt-to", "identity"
+const encryptToFlag, identityFlag, inClearFlag = "encrypt-to", "identity", "identity-in-clear"
 
 // addEncryptTo gives a command that writes to a place its flag. Encryption is off by default, since a lost key loses
 // the files. Turn it on for any place that others can read (journal/decisions/encryption.md).
@@ -19,6 +19,13 @@ func addEncryptTo(cmd *cobra.Command) {
 
 func addIdentity(cmd *cobra.Command) {
 	cmd.Flags().StringArray(identityFlag, nil, "a `FILE` with the age identities that open an encrypted place; repeat it for several")
+}
+
+// addIdentityForNodes is addIdentity for a command that sends the identities to the nodes. --identity-in-clear is off by default, since whoever
+// listens could then read every backup. Give it for a cluster without TLS on a private network (journal/bugs/identity-sent-in-clear.md).
+func addIdentityForNodes(cmd *cobra.Command) {
+	addIdentity(cmd)
+	cmd.Flags().Bool(inClearFlag, false, "with --insecure, send the identities even to nodes on other machines")
 }
 
 // encryptionOf returns nil if the command names no recipient.

@@ -109,7 +109,7 @@ the key. See docs/backup.md.`,
 	})
 	f := cmd.Flags()
 	f.StringVar(&from, "from", "", "the `DIR` with the files, or s3://BUCKET/PREFIX")
-	addIdentity(cmd)
+	addIdentityForNodes(cmd)
 	f.Var(&o.at, "at", "the time to restore, if not the latest: a timestamp, a time ago such as -10m, or an RFC 3339 time")
 	f.BoolVar(&o.follow, "follow", false, `keep the cluster closed as a standby, and apply the backup as it grows, until "seam open"`)
 	f.StringVar(&prefix, "prefix", "", "restore only the absent keys that begin with `P`, into a live cluster")
@@ -419,7 +419,7 @@ admin certificate. Use them to correct what "seam doubt report" names. See docs/
 		}
 		return s.printApplied(result, "%s", result.advice())
 	})
-	addIdentity(cmd)
+	addIdentityForNodes(cmd)
 	// --as-it-is is off by default, since it gives up writes that the place may still have. Give it if the place is lost too (journal/decisions/standby.md).
 	cmd.Flags().BoolVar(&o.asItIs, "as-it-is", false, "open a standby at the time that it has reached, without a look at its place")
 	cmd.Flags().BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the standby's place: take its later backups for the real one's")

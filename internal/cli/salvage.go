@@ -74,7 +74,7 @@ See docs/salvage.md.`,
 	})
 	cmd.Flags().StringVar(&to, "to", "", "the `DIR` for the files, which every node must see at this path, or s3://BUCKET/PREFIX")
 	addEncryptTo(cmd)
-	addIdentity(cmd)
+	addIdentityForNodes(cmd)
 	cmd.Flags().BoolVar(&yes, "yes", false, "end the cluster without asking")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("to"), cmd.MarkFlagDirname("to")))
 	return cmd

@@ -53,6 +53,9 @@ func clientCommand(cmd *cobra.Command, timeout time.Duration, run func(context.C
 		s.out, s.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
 		s.admin = admin.New(s.endpoints, s.tls)
 		defer s.admin.Close()
+		if inClear, _ := cmd.Flags().GetBool(inClearFlag); inClear {
+			s.admin.SendIdentitiesInClear()
+		}
 		ctx := cmd.Context()
 		if s.timeout > 0 {
 			var cancel context.CancelFunc

@@ -273,3 +273,25 @@ func TestCommandLeavesARevokedNode(t *testing.T) {
 	s.revokeOddNodeAt(holder)
 	eventually(t, "the command to leave the node", func() bool { return !inspect() })
 }
+
+func TestOnlyAnAdminSeesTheAuditTrailAmongTheEvents(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	_, err := s.Admin(0).Drain(t.Context(), &seampb.DrainRequest{Cancel: true})
+	must(t, err)
+	for _, role := range []certs.Role{certs.Admin, certs.Reader, certs.Client, certs.Admin} {
+		_, config := s.issue(role)
+		history, err := seampb.NewAdminClient(dial(t, s.Endpoints()[0], credentials.NewTLS(config))).History(t.Context(), &seampb.HistoryRequest{})
+		must(t, err)
+		var page string
+		eventually(t, "the console to have the node's events", func() bool {
+			_, page = fetch(t, s.Node(0), config, "/api/history")
+			return strings.Contains(page, "node started")
+		})
+		for where, shown := range map[string]string{"the events": history.String(), "the console": page} {
+			if strings.Contains(shown, "seam admin") != (role == certs.Admin) || !strings.Contains(shown, "node started") {
+				t.Errorf("a %s sees in %s: %s", role, where, shown)
+			}
+		}
+	}
+}

@@ -25,6 +25,7 @@ func (n *Node) serveHTTP() error {
 	n.surveyor = n.operator(n.addr)
 	anyRole := func(g *certs.Grant) bool { return g.Role != "" }
 	adminRole := func(g *certs.Grant) bool { return g.Role == certs.Admin }
+	isAdmin := func(r *http.Request) bool { return n.certs == nil || certs.RoleOf(r.TLS) == certs.Admin }
 
 	profiles := http.NewServeMux()
 	profiles.HandleFunc("/debug/pprof/", pprof.Index)
@@ -37,7 +38,7 @@ func (n *Node) serveHTTP() error {
 	mux.HandleFunc("/readyz", n.readyz)
 	mux.Handle("/metrics", n.require("a", anyRole, n.metricsHandler()))
 	mux.Handle("/debug/pprof/", n.require("an admin", adminRole, profiles))
-	mux.Handle("/", n.require("an unlimited", (*certs.Grant).SeesAll, console.New(n.surveyor)))
+	mux.Handle("/", n.require("an unlimited", (*certs.Grant).SeesAll, console.New(n.surveyor, isAdmin)))
 
 	seats := &seats{server: n.server}
 	api, err := publicapi.Handler(n.client, &n.server.Metrics().Transactions, seats.of)

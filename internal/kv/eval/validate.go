@@ -181,6 +181,8 @@ func validateRangeOp(op *seampb.RangeOp) *seampb.Error {
 	case seampb.RangeOp_SYSTEM:
 		if len(op.Key) > 0 || op.System == nil {
 			return invalid("an operation on the system keyspace needs its SystemOp, and an empty key")
+		} else if op.System.Update.GetMaxBytes() != 0 {
+			return invalid("only the first range's leader says how much room the system keyspace has")
 		}
 	case seampb.RangeOp_RESTORE, seampb.RangeOp_CLEAR_DOUBT:
 		return validateRestoreStep(op)

@@ -8,15 +8,29 @@ package system
 
 import (
 	"bytes"
+	"cmp"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 )
 
-// MaxBytes bounds all the records together, since every change saves them all.
-const MaxBytes = 256 << 10
+const (
+	// MaxBytes bounds all the records together, since every change saves them all. Each kind has a bound of its own, and those add up to less.
+	MaxBytes = 1 << 20
+	// usualBytes is the bound of an update that names none, and the only one before version 5.
+	usualBytes = 256 << 10
+)
+
+// Room is how much the records may take in a cluster of some version.
+func Room(v version.Version) int {
+	if v < version.Five {
+		return usualBytes
+	}
+	return MaxBytes
+}
 
 // Records are in the order in which they were created. They are never modified.
 type Records []*seampb.SystemRecord
@@ -57,7 +71,7 @@ func (r Records) Apply(u *seampb.SystemUpdate) (_ Records, changed bool) {
 		return r, false
 	}
 	next := r.with(u)
-	if next.Bytes() > MaxBytes || slices.EqualFunc(r, next, (*seampb.SystemRecord).EqualVT) {
+	if next.Bytes() > cmp.Or(int(u.MaxBytes), usualBytes) || slices.EqualFunc(r, next, (*seampb.SystemRecord).EqualVT) {
 		return r, false
 	}
 	return next, true
@@ -70,8 +84,16 @@ func (r Records) Meets(u *seampb.SystemUpdate) bool {
 	})
 }
 
-// Overflows reports whether Apply would refuse an update for its size. r must be all the records.
-func (r Records) Overflows(u *seampb.SystemUpdate) bool { return r.with(u).Bytes() > MaxBytes }
+// Overflows reports whether the records would outgrow some room by an update. r must be all of them.
+func (r Records) Overflows(u *seampb.SystemUpdate, room int) bool { return r.with(u).Bytes() > room }
+
+// WithAllRoom returns the update as a cluster of version 5 logs it. It may be nil.
+func (r Records) WithAllRoom(u *seampb.SystemUpdate) *seampb.SystemUpdate {
+	if u == nil || !r.Overflows(u, usualBytes) {
+		return u
+	}
+	return &seampb.SystemUpdate{Puts: u.Puts, Trims: u.Trims, MaxBytes: MaxBytes}
+}
 
 func (r Records) with(u *seampb.SystemUpdate) Records {
 	next, named := slices.Clone(r), map[string]bool{}

@@ -41,6 +41,8 @@ type Client struct {
 	endpoints []string
 	creds     credentials.TransportCredentials
 	dialer    func(ctx context.Context, addr string) (net.Conn, error)
+	// guardsIdentities is set while a private key must not leave this machine.
+	guardsIdentities bool
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
@@ -51,7 +53,7 @@ type Client struct {
 // New returns a client that asks endpoints about the cluster. Without a TLS
 // configuration it connects in the clear.
 func New(endpoints []string, config *tls.Config) *Client {
-	c := &Client{endpoints: endpoints, creds: insecure.NewCredentials(), conns: map[string]*grpc.ClientConn{}}
+	c := &Client{endpoints: endpoints, creds: insecure.NewCredentials(), guardsIdentities: config == nil, conns: map[string]*grpc.ClientConn{}}
 	if config != nil {
 		c.creds = watchful{credentials.NewTLS(config), config.VerifyConnection}
 	}
@@ -93,6 +95,7 @@ func (c *Client) Conn(addr string) (*grpc.ClientConn, error) {
 	conn, err := grpc.NewClient(scheme+addr,
 		grpc.WithTransportCredentials(c.creds),
 		grpc.WithContextDialer(c.dial),
+		grpc.WithUnaryInterceptor(c.guardIdentities(addr)),
 		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(idleAfter),
 		grpc.WithConnectParams(grpc.ConnectParams{

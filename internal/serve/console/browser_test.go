@@ -115,7 +115,7 @@ func (p page) screenshot() {
 }
 
 func serve(t *testing.T, f *fleet) string {
-	server := httptest.NewServer(New(f))
+	server := httptest.NewServer(New(f, anyone))
 	t.Cleanup(server.Close)
 	return server.URL
 }

@@ -38,6 +38,7 @@ type Surveyor interface {
 
 type console struct {
 	cluster Surveyor
+	isAdmin func(*http.Request) bool
 	past    recollection
 
 	mu     sync.Mutex // held during a survey, so that pages share it
@@ -52,9 +53,9 @@ type sighting struct {
 	at     time.Time
 }
 
-// New returns the console, to be served at the root of a site.
-func New(cluster Surveyor) http.Handler {
-	c := &console{cluster: cluster}
+// New returns the console, to be served at the root of a site. It shows only an admin the events that are part of the audit trail.
+func New(cluster Surveyor, isAdmin func(*http.Request) bool) http.Handler {
+	c := &console{cluster: cluster, isAdmin: isAdmin}
 	files, _ := fs.Sub(static, "static")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))

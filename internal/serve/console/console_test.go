@@ -24,7 +24,7 @@ func request(h http.Handler, method, path string) *httptest.ResponseRecorder {
 func TestSurveysOnlyForPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(300, 20)
-		h := New(f)
+		h := New(f, anyone)
 		expect := func(when string, surveys uint64) {
 			t.Helper()
 			if got := f.asked(); got != surveys {
@@ -52,7 +52,7 @@ func TestSurveysOnlyForPages(t *testing.T) {
 }
 
 func TestRangeView(t *testing.T) {
-	h := New(newFleet(4, 20))
+	h := New(newFleet(4, 20), anyone)
 	var got replicasView
 	if err := json.Unmarshal(request(h, "GET", "/api/ranges/1").Body.Bytes(), &got); err != nil {
 		t.Fatal(err)
@@ -77,14 +77,14 @@ func TestAvoidedNodeSaysWhy(t *testing.T) {
 }
 
 func TestRefusals(t *testing.T) {
-	h := New(newFleet(3, 20))
+	h := New(newFleet(3, 20), anyone)
 	if w := request(h, "GET", "/api/ranges/999"); w.Code != http.StatusNotFound {
 		t.Errorf("an unknown range: %d", w.Code)
 	}
 	if w := request(h, "POST", "/api/cluster"); w.Code != http.StatusMethodNotAllowed {
 		t.Errorf("a POST: %d", w.Code)
 	}
-	w := request(New(&fleet{broken: true}), "GET", "/api/cluster")
+	w := request(New(&fleet{broken: true}, anyone), "GET", "/api/cluster")
 	if w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), "not in a cluster") {
 		t.Errorf("without a cluster: %d %s", w.Code, w.Body)
 	}
@@ -99,7 +99,9 @@ func BenchmarkRefresh(b *testing.B) {
 	var w *httptest.ResponseRecorder
 	for b.Loop() {
 		w = httptest.NewRecorder()
-		New(f).ServeHTTP(w, r)
+		New(f, anyone).ServeHTTP(w, r)
 	}
 	b.ReportMetric(float64(w.Body.Len()), "bytes-sent")
 }
+
+func anyone(*http.Request) bool { return true }

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,7 @@ type eventView struct {
 	Message string   `json:"message"`
 	Detail  string   `json:"detail"`
 	Nodes   []string `json:"nodes"`
+	audited bool
 }
 
 func (c *console) serveHistory(w http.ResponseWriter, r *http.Request) {
@@ -49,6 +51,11 @@ func (c *console) serveHistory(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
+	}
+	if !c.isAdmin(r) {
+		shown := *view
+		shown.Events = slices.DeleteFunc(slices.Clone(view.Events), func(e eventView) bool { return e.audited })
+		view = &shown
 	}
 	writeJSON(w, r, view)
 }
@@ -77,7 +84,7 @@ func viewHistory(h *admin.History, every time.Duration) *historyView {
 		v.Samples = append(v.Samples, sampleView{s.Time / 1e6, s.Reads, s.Writes, s.Errors, s.ReadP99, s.WriteP99, s.Unavailable, s.Transactions, s.TransactionP99})
 	}
 	for _, e := range h.Events {
-		v.Events = append(v.Events, eventView{e.Time / 1e6, e.Level, e.Message, e.Detail, e.Nodes})
+		v.Events = append(v.Events, eventView{e.Time / 1e6, e.Level, e.Message, e.Detail, e.Nodes, e.Audited})
 	}
 	return v
 }

@@ -21,6 +21,8 @@ const (
 	// Each message has a bound of its own, so that a storm of one kind pushes out no other.
 	maxMessages, maxEach = 100, 32
 	maxDetail            = 400
+	// actorKey names the certificate behind a line. Such a line is part of the audit trail.
+	actorKey = "by"
 )
 
 // History is safe for concurrent use.
@@ -84,8 +86,9 @@ func (r recorder) WithGroup(string) slog.Handler { return r }
 
 func (r recorder) Handle(_ context.Context, line slog.Record) error {
 	var words []string
+	var audited bool
 	add := func(a slog.Attr) bool {
-		words = append(words, a.String())
+		words, audited = append(words, a.String()), audited || a.Key == actorKey
 		return true
 	}
 	for _, a := range r.attrs {
@@ -94,7 +97,7 @@ func (r recorder) Handle(_ context.Context, line slog.Record) error {
 	line.Attrs(add)
 	detail := strings.Join(words, " ")
 	r.h.addEvent(&seampb.Event{
-		Time: line.Time.UnixNano(), Level: strings.ToLower(line.Level.String()), Message: line.Message,
+		Time: line.Time.UnixNano(), Level: strings.ToLower(line.Level.String()), Message: line.Message, Audited: audited,
 		Detail: strings.ToValidUTF8(detail[:min(len(detail), maxDetail)], "?"),
 	})
 	return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/ops/health"
 )
 
@@ -228,7 +229,11 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 	return resp, nil
 }
 
-// History returns what the node remembers of the last hours.
-func (s *Server) History(context.Context, *seampb.HistoryRequest) (*seampb.HistoryResponse, error) {
-	return s.cfg.History.Read(), nil
+// History returns what the node remembers of the last hours. A node asks for its console, which itself keeps the audit trail from all but admins.
+func (s *Server) History(ctx context.Context, _ *seampb.HistoryRequest) (*seampb.HistoryResponse, error) {
+	h := s.cfg.History.Read()
+	if role := certs.GrantIn(ctx).Role; role != certs.Admin && role != certs.Node {
+		h.Events = slices.DeleteFunc(h.Events, (*seampb.Event).GetAudited)
+	}
+	return h, nil
 }

@@ -115,13 +115,11 @@ func (s *Service) writeAtOnce() error {
 	if _, err := s.ask(briefly, nil, system.UsedKey); err != nil { // a leader with no majority would log the write, to commit it after the refusal
 		return err
 	}
-	u, update := &s.unwritten, &seampb.SystemUpdate{Trims: trims}
+	u := &s.unwritten
 	u.mu.Lock()
-	for _, r := range u.unanswered(nil) {
-		update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: r.Key, Value: r.Value, IfAbsent: true})
-	}
+	unanswered := u.unanswered(nil)
 	u.mu.Unlock()
-	if _, err := s.ask(ctx, update); err != nil {
+	if err := s.writeEntries(ctx, unanswered); err != nil {
 		return err
 	}
 	return s.Flush(ctx)

@@ -39,7 +39,8 @@ func (r firstRangeOf) System(_ context.Context, op *seampb.SystemOp) ([]*seampb.
 	for _, put := range op.Update.GetPuts() {
 		r.voter.written += string(put.Value)
 	}
-	return nil, nil
+	written, _ := system.Records(nil).Apply(op.Update)
+	return written, nil
 }
 
 func TestSoleVoterCanRemoveLostNodesOnceTheTrailHasThat(t *testing.T) {

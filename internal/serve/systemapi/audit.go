@@ -233,14 +233,13 @@ func (s *Service) flush(ctx context.Context, trail Trail) error {
 	held := u.byTrail[trail]
 	u.mu.Unlock()
 	for len(held) > 0 {
-		update := &seampb.SystemUpdate{Trims: trims}
+		var batch system.Records
 		written := map[string]bool{}
 		for size := 0; len(held) > 0 && size < int(rooms[trail])/4; held = held[1:] {
-			written[held[0].Key] = true
-			update.Puts = append(update.Puts, &seampb.SystemUpdate_Put{Key: held[0].Key, Value: held[0].Value, IfAbsent: true})
+			batch, written[held[0].Key] = append(batch, held[0]), true
 			size += held[:1].Bytes()
 		}
-		if _, err := s.ask(ctx, update); err != nil {
+		if err := s.writeEntries(ctx, batch); err != nil {
 			return err
 		}
 		u.mu.Lock()

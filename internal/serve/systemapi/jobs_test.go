@@ -36,16 +36,9 @@ func TestOneMoreBackupKeepsTheFollowersPin(t *testing.T) {
 func TestChangeThatFindsNoRoomIsRefused(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Nodes: 1})
-	kv := connect(t, client.Config{Endpoints: c.Endpoints(), Insecure: true})
-	// A filler is itself too large if the node has written a record since the room was measured.
-	eventually(t, "the filler is stored", func() bool {
-		ask := &seampb.SystemOp{Prefixes: []string{""}}
-		used := system.Records(must(kv.System(t.Context(), ask))).Bytes()
-		ask.Update = &seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{{Key: "filler", Value: make([]byte, system.MaxBytes-used-50)}}}
-		return system.Records(must(kv.System(t.Context(), ask))).Get("filler") != nil
-	})
+	fill(t, c, system.MaxBytes)
 	_, err := seampb.NewSystemClient(c.Conn(0)).CreatePin(t.Context(), &seampb.CreatePinRequest{Nonce: rand.Uint64() | 1, Name: strings.Repeat("n", 100), Ttl: int64(time.Hour)})
-	expect(t, fmt.Sprint(err), "would take over 256 KiB")
+	expect(t, fmt.Sprint(err), "would take over 1024 KiB")
 }
 
 // Following backups rewrite the record of pins between every two polls.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -85,6 +86,7 @@ type Service struct {
 	polling, flushing *semaphore.Weighted
 	unwritten         unwritten
 	pollFailed        atomic.Bool
+	noRoom            rate.Sometimes
 	// process is as in KeepRequest, and keepers has a *keeper for each address.
 	process uint64
 	keepers sync.Map
@@ -96,6 +98,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, process: rand.Uint64(), polling: semaphore.NewWeighted(1), flushing: semaphore.NewWeighted(1)}
 	s.unwritten.init()
+	s.noRoom.Interval = time.Minute
 	saved, err := ReadSpool(cfg.FS, cfg.Dir)
 	if s.unwritten.take(saved); err != nil {
 		cfg.Logger.Warn("the audit trail may lack this node's last entries, whose file cannot be read", "err", err)
@@ -176,8 +179,41 @@ func (s *Service) ask(ctx context.Context, update *seampb.SystemUpdate, prefixes
 	return system.Decode(records)
 }
 
-var errNoRoom = status.Errorf(codes.FailedPrecondition,
-	"the settings, policies, pins, backups and audit trail would take over %d KiB: drop a policy or a pin, or stop a backup", system.MaxBytes>>10)
+// checkRoom follows an update that has come to nothing, and returns an error if that was for its size.
+// It also logs that, since many updates have no caller who could be told.
+func (s *Service) checkRoom(ctx context.Context, sent *seampb.SystemUpdate) error {
+	all, err := s.ask(ctx, nil, "")
+	room := system.Room(s.cfg.Version())
+	if err != nil || !all.Records.Overflows(sent, room) {
+		return err
+	}
+	text := fmt.Sprintf("the settings, policies, pins, backups and audit trail would take over %d KiB: drop a policy, a pin or a cursor, or stop a backup", room>>10)
+	if room < system.MaxBytes {
+		text += `, or make room with "seam upgrade"`
+	}
+	s.noRoom.Do(func() {
+		s.cfg.Logger.Error("the system keyspace is full, so backups stand still and the audit trail waits", "record", sent.Puts[0].Key, "err", text)
+	})
+	return status.Error(codes.FailedPrecondition, text)
+}
+
+// writeEntries adds entries to the audit trail, or fails.
+func (s *Service) writeEntries(ctx context.Context, entries system.Records) error {
+	update, keys := &seampb.SystemUpdate{Trims: trims}, []string(nil)
+	for _, r := range entries {
+		update.Puts, keys = append(update.Puts, &seampb.SystemUpdate_Put{Key: r.Key, Value: r.Value, IfAbsent: true}), append(keys, r.Key)
+	}
+	for {
+		c, err := s.ask(ctx, update, keys...)
+		if err != nil || !slices.ContainsFunc(keys, func(key string) bool { return c.Records.Get(key) == nil }) {
+			return err
+		} else if err := s.checkRoom(ctx, update); err != nil {
+			return err
+		} else if !sleep.For(ctx, 50*time.Millisecond) { // there is room by now, or the leader has yet to hear of an upgrade
+			return ctx.Err()
+		}
+	}
+}
 
 // settle reads the records under some prefixes, and sends the update that next makes of them, until that is nil.
 // An update that another has overtaken comes to nothing, and so does one that is too large, which is an error.
@@ -192,10 +228,8 @@ func (s *Service) settle(ctx context.Context, next func(*system.Copy) (*seampb.S
 			return c, err
 		}
 		if sent != nil && c.Records.Meets(sent) { // nothing has overtaken it
-			if all, err := s.ask(ctx, nil, ""); err != nil {
+			if err := s.checkRoom(ctx, sent); err != nil {
 				return nil, err
-			} else if all.Records.Overflows(sent) {
-				return nil, errNoRoom
 			}
 		}
 		sent = update
