@@ -18,6 +18,9 @@ import (
 // all of its output.
 const unmarked = "SEAM_KNOWN_BUGS_FAIL"
 
+// Fails reports whether an open bug is to fail a test that meets it.
+func Fails() bool { return os.Getenv(unmarked) != "" }
+
 // Shows runs the calling test in a process of its own, logs how that ended, and reports true. In that
 // process it reports false, and the test goes on. Neither a failure nor a lucky pass fails the caller:
 //
@@ -26,7 +29,7 @@ const unmarked = "SEAM_KNOWN_BUGS_FAIL"
 //	}
 func Shows(t *testing.T, bug string) bool {
 	t.Helper()
-	if os.Getenv(unmarked) != "" {
+	if Fails() {
 		return false
 	}
 	// Tests that hang must not use up their package's time between them, which would fail it.

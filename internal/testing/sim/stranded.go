@@ -8,13 +8,14 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/storeenv"
+	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
 // A range is stranded if one of its voters is gone, and it has yet to record the restart of another. It then has no
 // safe quorum (R19), and must wait for good. A majority of its disks has survived, so a salvage must lose nothing.
 //
-// It is also stranded if it has dropped a dead voter early, and then lost one of the two that were left (R45). The other has
-// every commit, so again a salvage must lose nothing.
+// It is also stranded if it has dropped a dead voter early, and then lost one of the two that were left (R45). That is the open
+// bug early-drop-strands, and so an expected failure. The other has every commit, so again a salvage must lose nothing.
 
 const droppedEarly = "voters dropped early"
 
@@ -158,6 +159,13 @@ func (c *Cluster) salvageStranded() {
 	c.err = nil
 	c.Logf("%s is stranded", Describe(c.Stranded()))
 	c.counts.fault("stranded")
+	if d := c.Stranded(); d != nil && c.lostOneOfTwo(d) {
+		c.counts.fault("expected failures of early-drop-strands")
+		if knownbug.Fails() {
+			c.Failf("early-drop-strands: %s has two of its three disks, and cannot serve", Describe(d))
+			return
+		}
+	}
 	if c.SalvageLosslessly(); c.err == nil {
 		c.err = errSalvaged
 	}
