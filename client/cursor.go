@@ -39,8 +39,8 @@ type Cursor = impl.Cursor
 // CreateCursor makes a cursor at the present: after every write to the span that has been acknowledged, and before any that is sent
 // after the call. A scan At its timestamp gives the copy from which a feed can begin. A ttl of 0 is 48 hours, and the most is a week.
 //
-// If the certificate has that cursor already, it stays where it is, and takes any new ttl. One that has ended begins anew.
-// So a reader may call this at each start, and take a copy if the cursor is [Cursor.New].
+// If the certificate has that cursor already, it stays where it is, and takes any new ttl. So a reader may call this at each start,
+// and take a copy if the cursor is [Cursor.New]. One that has lapsed is [ErrNoCursor] until it is dropped, since its reader has missed changes.
 func (c *Client) CreateCursor(ctx context.Context, name string, start, end []byte, ttl time.Duration) (Cursor, error) {
 	return (*impl.Client)(c).CreateCursor(ctx, name, start, end, ttl)
 }
@@ -61,7 +61,7 @@ func (c *Client) Cursors(ctx context.Context) ([]Cursor, error) {
 	return (*impl.Client)(c).Cursors(ctx)
 }
 
-// DropCursor ends a cursor, so that its history can be collected.
+// DropCursor ends a cursor, so that its history can be collected. It also frees the name of one that has lapsed.
 func (c *Client) DropCursor(ctx context.Context, name string) error {
 	return (*impl.Client)(c).DropCursor(ctx, name)
 }

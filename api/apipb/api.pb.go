@@ -995,7 +995,7 @@ type Cursor struct {
 	Expires int64 `protobuf:"varint,8,opt,name=expires,proto3" json:"expires,omitempty"`
 	// The name in its creator's certificate. Only that and an admin's may change it.
 	By string `protobuf:"bytes,9,opt,name=by,proto3" json:"by,omitempty"`
-	// It has never been advanced, so its reader must begin with a copy at its timestamp. One that ended and was created again is new.
+	// It has never been advanced, so its reader must begin with a copy at its timestamp.
 	New           bool `protobuf:"varint,10,opt,name=new,proto3" json:"new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1107,7 +1107,9 @@ type CreateCursorRequest struct {
 	// Required. An empty side is open.
 	Span *Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// How far behind it may fall: 48 hours if 0, and a week at most.
-	TtlSeconds    int64 `protobuf:"varint,3,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	TtlSeconds int64 `protobuf:"varint,3,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	// From a ListCursorsResponse before the first attempt. An attempt that arrives late then brings back no cursor that was dropped since.
+	AsOf          int64 `protobuf:"varint,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1161,13 @@ func (x *CreateCursorRequest) GetSpan() *Span {
 func (x *CreateCursorRequest) GetTtlSeconds() int64 {
 	if x != nil {
 		return x.TtlSeconds
+	}
+	return 0
+}
+
+func (x *CreateCursorRequest) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
 	}
 	return 0
 }
@@ -1261,8 +1270,10 @@ func (*ListCursorsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListCursorsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursors       []*Cursor              `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cursors []*Cursor              `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Names this moment, for a create or a drop. It is 0 until the cluster is upgraded to version 5.
+	AsOf          int64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,9 +1315,18 @@ func (x *ListCursorsResponse) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *ListCursorsResponse) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 type DropCursorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in a create. An attempt that arrives late then leaves a newer cursor alone, and a repeat succeeds.
+	AsOf          int64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1366,13 @@ func (x *DropCursorRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DropCursorRequest) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
 }
 
 type DropCursorResponse struct {
@@ -3718,21 +3745,24 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\f_start_bytesB\x06\n" +
 	"\x04_endB\f\n" +
 	"\n" +
-	"_end_bytes\"q\n" +
+	"_end_bytes\"\x86\x01\n" +
 	"\x13CreateCursorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.seam.api.v1.SpanR\x04span\x12\x1f\n" +
 	"\vttl_seconds\x18\x03 \x01(\x03R\n" +
-	"ttlSeconds\"d\n" +
+	"ttlSeconds\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\x03R\x04asOf\"d\n" +
 	"\x14AdvanceCursorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\x14\n" +
-	"\x12ListCursorsRequest\"D\n" +
+	"\x12ListCursorsRequest\"Y\n" +
 	"\x13ListCursorsResponse\x12-\n" +
-	"\acursors\x18\x01 \x03(\v2\x13.seam.api.v1.CursorR\acursors\"'\n" +
+	"\acursors\x18\x01 \x03(\v2\x13.seam.api.v1.CursorR\acursors\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x03R\x04asOf\"<\n" +
 	"\x11DropCursorRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x03R\x04asOf\"\x14\n" +
 	"\x12DropCursorResponse\"\xbd\x02\n" +
 	"\n" +
 	"Comparison\x12<\n" +

@@ -33,7 +33,7 @@ const (
 	CursorRequest_CREATE CursorRequest_Kind = 2
 	// Takes the timestamp.
 	CursorRequest_ADVANCE CursorRequest_Kind = 3
-	// Takes created, and leaves any later cursor of that name alone.
+	// Takes created, or as_of, and leaves any later cursor of that name alone.
 	CursorRequest_DROP CursorRequest_Kind = 4
 )
 
@@ -87,7 +87,9 @@ type CursorRequest struct {
 	Kind   CursorRequest_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=seam.v1.CursorRequest_Kind" json:"kind,omitempty"`
 	Cursor *Cursor                `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The ID of the caller's cluster. A node of any other is UNAVAILABLE.
-	Cluster       string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// From a LIST before the call's first attempt. A CREATE or a DROP then undoes nothing that was done since, however late it arrives.
+	AsOf          int64 `protobuf:"varint,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,9 +145,18 @@ func (x *CursorRequest) GetCluster() string {
 	return ""
 }
 
+func (x *CursorRequest) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 type CursorResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursors       []*Cursor              `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cursors []*Cursor              `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// A LIST has the next number of the CursorLog, or 0 before cluster version 5.
+	AsOf          int64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,24 +198,33 @@ func (x *CursorResponse) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *CursorResponse) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 var File_api_seampb_cursors_proto protoreflect.FileDescriptor
 
 const file_api_seampb_cursors_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/cursors.proto\x12\aseam.v1\x1a\x1fapi/seampb/system_records.proto\"\xc1\x01\n" +
+	"\x18api/seampb/cursors.proto\x12\aseam.v1\x1a\x1fapi/seampb/system_records.proto\"\xd6\x01\n" +
 	"\rCursorRequest\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.seam.v1.CursorRequest.KindR\x04kind\x12'\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x0f.seam.v1.CursorR\x06cursor\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\tR\acluster\"<\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\x03R\x04asOf\"<\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LIST\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\n" +
 	"\n" +
 	"\x06CREATE\x10\x02\x12\v\n" +
 	"\aADVANCE\x10\x03\x12\b\n" +
-	"\x04DROP\x10\x04\";\n" +
+	"\x04DROP\x10\x04\"P\n" +
 	"\x0eCursorResponse\x12)\n" +
-	"\acursors\x18\x01 \x03(\v2\x0f.seam.v1.CursorR\acursors2@\n" +
+	"\acursors\x18\x01 \x03(\v2\x0f.seam.v1.CursorR\acursors\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x03R\x04asOf2@\n" +
 	"\aCursors\x125\n" +
 	"\x02Do\x12\x16.seam.v1.CursorRequest\x1a\x17.seam.v1.CursorResponseB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 

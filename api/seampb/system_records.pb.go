@@ -70,7 +70,7 @@ func (x Standby_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standby_State.Descriptor instead.
 func (Standby_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type SystemRecord struct {
@@ -496,7 +496,9 @@ type Pins struct {
 	// No history after this is collected.
 	Horizon int64 `protobuf:"fixed64,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Oldest first. They need cluster version 4.
-	Cursors       []*Cursor `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Cursors []*Cursor `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// It needs cluster version 5.
+	CursorLog     *CursorLog `protobuf:"bytes,4,opt,name=cursor_log,json=cursorLog,proto3" json:"cursor_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,76 @@ func (x *Pins) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *Pins) GetCursorLog() *CursorLog {
+	if x != nil {
+		return x.CursorLog
+	}
+	return nil
+}
+
+// CursorLog is what is known of the cursors' past. Each create, new ttl and end has the next number.
+type CursorLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Last  int64                  `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	// The last cursor of each name that has none now, in the order of their ends. The oldest go to make room.
+	Ended []*Cursor `protobuf:"bytes,2,rep,name=ended,proto3" json:"ended,omitempty"`
+	// The latest number of those that have gone.
+	Forgotten     int64 `protobuf:"varint,3,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CursorLog) Reset() {
+	*x = CursorLog{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CursorLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CursorLog) ProtoMessage() {}
+
+func (x *CursorLog) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CursorLog.ProtoReflect.Descriptor instead.
+func (*CursorLog) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CursorLog) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *CursorLog) GetEnded() []*Cursor {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *CursorLog) GetForgotten() int64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return 0
+}
+
 // Cursor keeps the history of a span from its timestamp on, until that is ttl nanoseconds old.
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -564,14 +636,19 @@ type Cursor struct {
 	// Its first timestamp.
 	Created int64 `protobuf:"fixed64,6,opt,name=created,proto3" json:"created,omitempty"`
 	// The name in its creator's certificate.
-	By            string `protobuf:"bytes,7,opt,name=by,proto3" json:"by,omitempty"`
+	By string `protobuf:"bytes,7,opt,name=by,proto3" json:"by,omitempty"`
+	// The numbers in the CursorLog of its creation and of its latest change, other than an advance. They are 0 before cluster version 5.
+	Made    int64 `protobuf:"varint,8,opt,name=made,proto3" json:"made,omitempty"`
+	Changed int64 `protobuf:"varint,9,opt,name=changed,proto3" json:"changed,omitempty"`
+	// It has ended at its limit of time or bytes, and has not been dropped since.
+	Lapsed        bool `protobuf:"varint,10,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +660,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[8]
+	mi := &file_api_seampb_system_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +673,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{8}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cursor) GetName() string {
@@ -648,6 +725,27 @@ func (x *Cursor) GetBy() string {
 	return ""
 }
 
+func (x *Cursor) GetMade() int64 {
+	if x != nil {
+		return x.Made
+	}
+	return 0
+}
+
+func (x *Cursor) GetChanged() int64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *Cursor) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
+}
+
 // Pin keeps the history of every key from its timestamp on.
 type Pin struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -663,7 +761,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +773,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[9]
+	mi := &file_api_seampb_system_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +786,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{9}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pin) GetName() string {
@@ -738,7 +836,7 @@ type BackupJobs struct {
 
 func (x *BackupJobs) Reset() {
 	*x = BackupJobs{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +848,7 @@ func (x *BackupJobs) String() string {
 func (*BackupJobs) ProtoMessage() {}
 
 func (x *BackupJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[10]
+	mi := &file_api_seampb_system_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +861,7 @@ func (x *BackupJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobs.ProtoReflect.Descriptor instead.
 func (*BackupJobs) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{10}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupJobs) GetJobs() []*BackupJob {
@@ -830,7 +928,7 @@ type BackupJob struct {
 
 func (x *BackupJob) Reset() {
 	*x = BackupJob{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +940,7 @@ func (x *BackupJob) String() string {
 func (*BackupJob) ProtoMessage() {}
 
 func (x *BackupJob) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[11]
+	mi := &file_api_seampb_system_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +953,7 @@ func (x *BackupJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJob.ProtoReflect.Descriptor instead.
 func (*BackupJob) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{11}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupJob) GetTo() string {
@@ -1053,7 +1151,7 @@ type Encryption struct {
 
 func (x *Encryption) Reset() {
 	*x = Encryption{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1163,7 @@ func (x *Encryption) String() string {
 func (*Encryption) ProtoMessage() {}
 
 func (x *Encryption) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[12]
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1176,7 @@ func (x *Encryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Encryption.ProtoReflect.Descriptor instead.
 func (*Encryption) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{12}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Encryption) GetRecipients() []string {
@@ -1109,7 +1207,7 @@ type BackupRound struct {
 
 func (x *BackupRound) Reset() {
 	*x = BackupRound{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1219,7 @@ func (x *BackupRound) String() string {
 func (*BackupRound) ProtoMessage() {}
 
 func (x *BackupRound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1232,7 @@ func (x *BackupRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRound.ProtoReflect.Descriptor instead.
 func (*BackupRound) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupRound) GetTimestamp() int64 {
@@ -1195,7 +1293,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1305,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1318,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Standby) GetState() Standby_State {
@@ -1337,7 +1435,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1447,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1460,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Followed) GetFollows() bool {
@@ -1418,7 +1516,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1528,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1541,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -1499,7 +1597,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1609,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1622,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Actor) GetName() string {
@@ -1553,7 +1651,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1663,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1676,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -1620,7 +1718,7 @@ type SystemStatus struct {
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[19]
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1730,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[19]
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1743,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -1712,7 +1810,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1822,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1877,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	mi := &file_api_seampb_system_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1889,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	mi := &file_api_seampb_system_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1932,7 @@ type Ages_Span struct {
 
 func (x *Ages_Span) Reset() {
 	*x = Ages_Span{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[22]
+	mi := &file_api_seampb_system_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1944,7 @@ func (x *Ages_Span) String() string {
 func (*Ages_Span) ProtoMessage() {}
 
 func (x *Ages_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[22]
+	mi := &file_api_seampb_system_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1998,7 @@ type Ages_Mark struct {
 
 func (x *Ages_Mark) Reset() {
 	*x = Ages_Mark{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[23]
+	mi := &file_api_seampb_system_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2010,7 @@ func (x *Ages_Mark) String() string {
 func (*Ages_Mark) ProtoMessage() {}
 
 func (x *Ages_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[23]
+	mi := &file_api_seampb_system_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,11 +2087,17 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\texpiry_id\x18\x04 \x01(\x04R\bexpiryId\x1a0\n" +
 	"\x04Mark\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x10R\x06closed\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"m\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xa0\x01\n" +
 	"\x04Pins\x12 \n" +
 	"\x04pins\x18\x01 \x03(\v2\f.seam.v1.PinR\x04pins\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x10R\ahorizon\x12)\n" +
-	"\acursors\x18\x03 \x03(\v2\x0f.seam.v1.CursorR\acursors\"\x9e\x01\n" +
+	"\acursors\x18\x03 \x03(\v2\x0f.seam.v1.CursorR\acursors\x121\n" +
+	"\n" +
+	"cursor_log\x18\x04 \x01(\v2\x12.seam.v1.CursorLogR\tcursorLog\"d\n" +
+	"\tCursorLog\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x03R\x04last\x12%\n" +
+	"\x05ended\x18\x02 \x03(\v2\x0f.seam.v1.CursorR\x05ended\x12\x1c\n" +
+	"\tforgotten\x18\x03 \x01(\x03R\tforgotten\"\xe4\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2001,7 +2105,11 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x10R\ttimestamp\x12\x10\n" +
 	"\x03ttl\x18\x05 \x01(\x03R\x03ttl\x12\x18\n" +
 	"\acreated\x18\x06 \x01(\x10R\acreated\x12\x0e\n" +
-	"\x02by\x18\a \x01(\tR\x02by\"{\n" +
+	"\x02by\x18\a \x01(\tR\x02by\x12\x12\n" +
+	"\x04made\x18\b \x01(\x03R\x04made\x12\x18\n" +
+	"\achanged\x18\t \x01(\x03R\achanged\x12\x16\n" +
+	"\x06lapsed\x18\n" +
+	" \x01(\bR\x06lapsed\"{\n" +
 	"\x03Pin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
@@ -2127,7 +2235,7 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_system_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_seampb_system_records_proto_goTypes = []any{
 	(Standby_State)(0),        // 0: seam.v1.Standby.State
 	(*SystemRecord)(nil),      // 1: seam.v1.SystemRecord
@@ -2138,50 +2246,53 @@ var file_api_seampb_system_records_proto_goTypes = []any{
 	(*Policy)(nil),            // 6: seam.v1.Policy
 	(*Ages)(nil),              // 7: seam.v1.Ages
 	(*Pins)(nil),              // 8: seam.v1.Pins
-	(*Cursor)(nil),            // 9: seam.v1.Cursor
-	(*Pin)(nil),               // 10: seam.v1.Pin
-	(*BackupJobs)(nil),        // 11: seam.v1.BackupJobs
-	(*BackupJob)(nil),         // 12: seam.v1.BackupJob
-	(*Encryption)(nil),        // 13: seam.v1.Encryption
-	(*BackupRound)(nil),       // 14: seam.v1.BackupRound
-	(*Standby)(nil),           // 15: seam.v1.Standby
-	(*Followed)(nil),          // 16: seam.v1.Followed
-	(*AuditEntry)(nil),        // 17: seam.v1.AuditEntry
-	(*Actor)(nil),             // 18: seam.v1.Actor
-	(*SpanDelete)(nil),        // 19: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 20: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 21: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 22: seam.v1.SystemUpdate.Trim
-	(*Ages_Span)(nil),         // 23: seam.v1.Ages.Span
-	(*Ages_Mark)(nil),         // 24: seam.v1.Ages.Mark
+	(*CursorLog)(nil),         // 9: seam.v1.CursorLog
+	(*Cursor)(nil),            // 10: seam.v1.Cursor
+	(*Pin)(nil),               // 11: seam.v1.Pin
+	(*BackupJobs)(nil),        // 12: seam.v1.BackupJobs
+	(*BackupJob)(nil),         // 13: seam.v1.BackupJob
+	(*Encryption)(nil),        // 14: seam.v1.Encryption
+	(*BackupRound)(nil),       // 15: seam.v1.BackupRound
+	(*Standby)(nil),           // 16: seam.v1.Standby
+	(*Followed)(nil),          // 17: seam.v1.Followed
+	(*AuditEntry)(nil),        // 18: seam.v1.AuditEntry
+	(*Actor)(nil),             // 19: seam.v1.Actor
+	(*SpanDelete)(nil),        // 20: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 21: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 22: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 23: seam.v1.SystemUpdate.Trim
+	(*Ages_Span)(nil),         // 24: seam.v1.Ages.Span
+	(*Ages_Mark)(nil),         // 25: seam.v1.Ages.Mark
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
 	3,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	21, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	22, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	22, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	23, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
 	6,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
-	23, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
-	10, // 5: seam.v1.Pins.pins:type_name -> seam.v1.Pin
-	9,  // 6: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
-	12, // 7: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
-	14, // 8: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
-	14, // 9: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
-	9,  // 10: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
-	13, // 11: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
-	0,  // 12: seam.v1.Standby.state:type_name -> seam.v1.Standby.State
-	6,  // 13: seam.v1.Followed.policies:type_name -> seam.v1.Policy
-	6,  // 14: seam.v1.Followed.own_policies:type_name -> seam.v1.Policy
-	10, // 15: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	12, // 16: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
-	6,  // 17: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	9,  // 18: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
-	15, // 19: seam.v1.SystemStatus.standby:type_name -> seam.v1.Standby
-	24, // 20: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
+	11, // 5: seam.v1.Pins.pins:type_name -> seam.v1.Pin
+	10, // 6: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
+	9,  // 7: seam.v1.Pins.cursor_log:type_name -> seam.v1.CursorLog
+	10, // 8: seam.v1.CursorLog.ended:type_name -> seam.v1.Cursor
+	13, // 9: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
+	15, // 10: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
+	15, // 11: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
+	10, // 12: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
+	14, // 13: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
+	0,  // 14: seam.v1.Standby.state:type_name -> seam.v1.Standby.State
+	6,  // 15: seam.v1.Followed.policies:type_name -> seam.v1.Policy
+	6,  // 16: seam.v1.Followed.own_policies:type_name -> seam.v1.Policy
+	11, // 17: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	13, // 18: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	6,  // 19: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	10, // 20: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
+	16, // 21: seam.v1.SystemStatus.standby:type_name -> seam.v1.Standby
+	25, // 22: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -2189,14 +2300,14 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

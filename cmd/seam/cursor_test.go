@@ -76,6 +76,9 @@ func TestCursorKeepsOnlyItsPrefixForItsReader(t *testing.T) {
 	reader.fails(2, "in the future", "cursor", "advance", "w", fmt.Sprint(last+1e12))
 	reader.fails(2, "another cluster", "cursor", "advance", "w", fmt.Sprint(last, "@OTHER"))
 	reader.fails(3, "no such cursor", "watch", "--cursor", "brief")
+	reader.fails(3, "drop it", "cursor", "create", "brief", "--prefix", "j/brief/")
+	rival.fails(2, "belongs to", "cursor", "drop", "brief")
+	reader.ok("cursor", "drop", "brief")
 	rival.fails(2, "belongs to", "cursor", "advance", "w", fmt.Sprint(last))
 	rival.fails(2, "belongs to", "cursor", "drop", "w")
 	stranger.fails(2, "allows only", "watch", "--cursor", "w")
@@ -108,6 +111,8 @@ func TestCursorEndsOnceItKeepsTooManyBytes(t *testing.T) {
 	if s.prints("small\n", "get", "j/1", "--at", later.Timestamp); names() != "[{quiet} {later}]" {
 		t.Errorf("the cursors are %s", names())
 	}
+	s.fails(3, "drop it", "cursor", "create", "gone", "--prefix", "j/")
+	s.ok("cursor", "drop", "gone")
 	s.mentions(`"new":true`, "cursor", "create", "gone", "--prefix", "j/", "--json")
 }
 
@@ -164,4 +169,52 @@ func TestFeedAndCursorsOverHTTP(t *testing.T) {
 	call("drop-cursor", `{"name":"w"}`, 200)
 	call("drop-cursor", `{"name":"w"}`, 404)
 	call("watch?cursor=w", "", 404)
+}
+
+// Each call is sent again after later ones have returned, as a slow link would deliver it.
+func TestLateCallsOnACursorUndoNothing(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 1})
+	api := "http://" + c.Node(0).HTTP + "/v1/"
+	prepare := func(path, fields string) func(status int) {
+		var now struct {
+			AsOf string `json:"as_of"`
+		}
+		resp, err := http.Get(api + "cursors")
+		must(t, err)
+		defer resp.Body.Close()
+		must(t, json.NewDecoder(resp.Body).Decode(&now))
+		return func(status int) {
+			t.Helper()
+			resp, err := http.Post(api+path, "application/json", strings.NewReader(fmt.Sprintf(`{"name":"w","as_of":%s%s}`, now.AsOf, fields)))
+			must(t, err)
+			defer resp.Body.Close()
+			if answer, _ := io.ReadAll(resp.Body); resp.StatusCode != status {
+				t.Fatalf("%s: %s", path, answer)
+			}
+		}
+	}
+	create := prepare("create-cursor", `,"span":{"prefix":"j/"},"ttl_seconds":600`)
+	create(200)
+	s.ok("cursor", "create", "w", "--prefix", "j/", "--ttl", "1h")
+	listed := s.ok("cursor", "list")
+	create(200)
+	s.prints(listed, "cursor", "list")
+
+	drop := prepare("drop-cursor", "")
+	drop(200)
+	drop(200)
+	prepare("drop-cursor", "")(404)
+	create(404)
+	for i := range 20 { // so that the log forgets the drop
+		s.ok("cursor", "create", fmt.Sprint(i), "--prefix", "j/")
+		s.ok("cursor", "drop", fmt.Sprint(i))
+	}
+	create(404)
+	s.prints("[]\n", "cursor", "list", "--json")
+
+	s.ok("cursor", "create", "w", "--prefix", "j/")
+	listed = s.ok("cursor", "list")
+	drop(200)
+	s.prints(listed, "cursor", "list")
 }

@@ -7,11 +7,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
 )
 
@@ -22,6 +25,33 @@ var (
 	tutorialCluster = regexp.MustCompile(`^seam local --port (\d+)\n$`)
 	shownTimestamp  = regexp.MustCompile(`\d{19}`)
 )
+
+// TestTutorialsHoldsMoveMoneyOnce runs that section's commands again, from each point at which they could be killed.
+func TestTutorialsHoldsMoveMoneyOnce(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("the tutorial needs curl")
+	}
+	page, err := os.ReadFile("../../docs/tutorial.md")
+	must(t, err)
+	step := func(with string) string {
+		steps := tutorialStep.FindAllStringSubmatch(string(page), -1)
+		return steps[slices.IndexFunc(steps, func(step []string) bool { return strings.Contains(step[1], with) })][1]
+	}
+	c, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("put", "acct/alice", "100")
+	s.ok("put", "acct/bob", "0")
+	s.ok("put", "hold/1500000000000000000/1/acct/alice", "1")
+	s.ok("put", "hold/1500000000000000000/2/acct/bob", "2")
+	script := fmt.Sprintf("set +e\nexport SEAM_ENDPOINTS=%s SEAM_INSECURE=1\nAPI=http://%s/v1\nmade=%d\n", c.Endpoints()[0], c.Node(0).HTTP, time.Now().UnixNano())
+	script += step("commit() {") + step("authorize() {")
+	hotel := strings.SplitAfter(step("hotel="), "\n")
+	for cut := range hotel {
+		script += strings.Join(hotel[:cut+1], "")
+	}
+	runScript(t, script+step("taxi=")+step("taxi="))
+	s.prints("acct/alice\t89\nacct/bob\t14\n", "scan", "", "")
+}
 
 // TestTutorial runs the tutorial's commands in one shell. Only the ports differ from the page's.
 func TestTutorial(t *testing.T) {

@@ -91,8 +91,8 @@ the changes. It ends if it falls --ttl behind, or keeps more than cursor.max-byt
 certificate that may read the prefix will do.
 
 If you have that cursor already, it stays where it is, and takes any new --ttl. One that
-has ended begins anew. With --json, "new" is true until a cursor is first advanced, and its
-reader then needs a copy.`,
+has ended at a limit is refused until you drop it, since its reader has missed changes.
+With --json, "new" is true until a cursor is first advanced, and its reader then needs a copy.`,
 		Example: "  seam export --prefix jrnl/ --at $(seam cursor create warehouse --prefix jrnl/) > copy.jsonl\n  seam watch --cursor warehouse --json",
 	}
 	ttl := cmd.Flags().Duration("ttl", 0, "how far behind the cursor may fall, up to 168h; a new one has 48h")
@@ -111,7 +111,7 @@ reader then needs a copy.`,
 		span := keys.Prefix(prefix)
 		cursor, err := c.CreateCursor(ctx, string(args[0]), span.Start, span.End, *ttl)
 		if err != nil {
-			return err
+			return cursorError(err)
 		}
 		return s.printApplied(describeCursor(cursor), "%d", cursor.Timestamp)
 	})

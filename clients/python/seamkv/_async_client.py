@@ -12,7 +12,7 @@ from . import _input as check
 from . import _wire_pb2 as wire
 from ._batcher import Batcher
 from ._clock import Clock
-from ._errors import invalid
+from ._errors import InvalidError, invalid
 from ._feed import Feed
 from ._input import Data, Span
 from ._nodes import Failure, Nodes
@@ -272,16 +272,23 @@ class AsyncClient:
         ttl_seconds: int = 0,
         timeout: float | None = None,
     ) -> Cursor:
-        """Keeps a span's history from now on, for up to ttl_seconds behind. If you have that cursor already, it stays where it is."""
+        """Keeps a span's history from now on, for up to ttl_seconds behind. If you have that cursor already, it stays where it is.
+
+        One that has lapsed is NOT_FOUND until you drop it, since its reader has missed changes.
+        """
         request = wire.CreateCursorRequest(name=check.text("the name", name), ttl_seconds=check.integer("ttl_seconds", ttl_seconds))
         request.span.start_bytes, request.span.end_bytes = check.bounds(Span(prefix=prefix, start=start, end=end))
         request.span.SetInParent()
-        return cursor_of(await self._unary(self._new_call(timeout), "CreateCursor", request, wire.Cursor))
+        call = self._new_call(timeout)
+        request.as_of = await self._begin_on_cursor(call)
+        return cursor_of(await self._unary(call, "CreateCursor", request, wire.Cursor))
 
     async def advance_cursor(self, name: str, position: str, *, timeout: float | None = None) -> Cursor:
         """Gives up a cursor's history before a position, once the changes through there are saved. Call it at most every few seconds."""
         request = wire.AdvanceCursorRequest(name=check.text("the name", name), position=check.text("the position", position))
-        return cursor_of(await self._unary(self._new_call(timeout), "AdvanceCursor", request, wire.Cursor))
+        call = self._new_call(timeout)
+        call.writes = True
+        return cursor_of(await self._unary(call, "AdvanceCursor", request, wire.Cursor))
 
     async def list_cursors(self, *, timeout: float | None = None) -> list[Cursor]:
         """Lists the cursors whose keys you may read, the furthest behind first."""
@@ -291,7 +298,13 @@ class AsyncClient:
     async def drop_cursor(self, name: str, *, timeout: float | None = None) -> None:
         """Ends a cursor, so that its history can be collected."""
         request = wire.DropCursorRequest(name=check.text("the name", name))
-        await self._unary(self._new_call(timeout), "DropCursor", request, wire.DropCursorResponse)
+        call = self._new_call(timeout)
+        request.as_of = await self._begin_on_cursor(call)
+        try:
+            await self._unary(call, "DropCursor", request, wire.DropCursorResponse)
+        except InvalidError as error:
+            if error.reason != "NOT_FOUND" or not call.in_doubt:
+                raise
 
     async def now(self, *, timeout: float | None = None) -> int:
         """Reads the cluster's clock, for a request_date or a read of the past."""
@@ -313,6 +326,12 @@ class AsyncClient:
     def _new_call(self, timeout: float | None) -> Call:
         return Call(self._nodes, self._timeout_of(timeout))
 
+    async def _begin_on_cursor(self, call: Call) -> int:
+        """Returns the moment before a call's first attempt, so that no attempt can undo what is done after the call."""
+        answer = await self._unary(call, "ListCursors", wire.ListCursorsRequest(), wire.ListCursorsResponse)
+        call.writes = True
+        return answer.as_of
+
     async def _identify(self, call: Call, request_id: str | None, request_date: int | None, near: bytes = b"") -> tuple[str, int]:
         """Gives a write its ID and date, which no attempt changes. An ID that it makes begins with near."""
         if request_id is None and request_date is not None:
@@ -321,7 +340,7 @@ class AsyncClient:
         date = _date_of(request_date) or self._clock.estimate()
         if date is None:
             date = cast(int, await call.run(self._clock.read))
-        call.request_id, call.request_date = request_id, date
+        call.writes, call.request_id, call.request_date = True, request_id, date
         return request_id, date
 
     async def _write(
@@ -368,7 +387,11 @@ def _date_of(date: int | None) -> int:
 
 def _new_id(near: bytes) -> str:
     """A transaction's ID is stored at the key of its spelling. Beside a key that it writes, it needs no other range or prefix."""
-    return f"{near[:MAX_PREFIX_BYTES].decode(errors='ignore')}#{os.urandom(16).hex()}"
+    try:
+        start = near[:MAX_PREFIX_BYTES].decode()
+    except UnicodeDecodeError as error:
+        start = near[: error.start].decode()
+    return f"{start}#{os.urandom(16).hex()}"
 
 
 def _write_of(key: Data, when: Is | Sequence[Is], return_previous: bool) -> dict[str, Any]:

@@ -17,7 +17,7 @@ class Hold:
 
     id: str
     payer: str
-    # In Unix nanoseconds. Take it from now().
+    # In Unix nanoseconds. Take it once from now(), and save it with the ID.
     expires_at: int
     prefix: str = PREFIX
 
@@ -42,19 +42,22 @@ class Hold:
         """The start and the end of the holds that expired before a time."""
         return prefix + "0", _time_key(prefix, now)
 
-    def authorize(self, amount: int) -> Transaction:
-        """Takes the amount from the payer, who must have it."""
+    def authorize(self, amount: int, *, wide: bool = False) -> Transaction:
+        """Takes the amount from the payer, who must have it. wide is as in an add."""
         hold = Transaction().before(self.expires_at).when(self.key, Is(exists=False)).balanced()
-        return hold.add(self.payer, -_positive(amount), min=0, must_exist=True).add(self.key, amount)
+        return hold.add(self.payer, -_positive(amount), min=0, must_exist=True, wide=wide).add(self.key, amount, wide=wide)
 
-    def capture(self, payee: str, amount: int) -> Transaction:
+    def capture(self, payee: str, amount: int, *, wide: bool = False) -> Transaction:
         """Pays some or all of what is left. It is declined from the moment of the expiry, whether or not the hold has been released."""
-        return Transaction().before(self.expires_at).transfer(self.key, payee, _positive(amount)).balanced()
+        return Transaction().before(self.expires_at).transfer(self.key, payee, _positive(amount), wide=wide).balanced()
 
     def void(self, left: int) -> Transaction:
-        """Gives the payer what is left, which is the value that you read from key. If that has changed it is declined, so read again."""
-        left = check.integer("what is left", left)
-        return Transaction().when(self.key, Is(value=f"{left:d}")).add(self.payer, left).delete(self.key)
+        """Gives the payer what is left, which is the value that you read from key. If that has changed it is declined, so read again.
+
+        The payer must exist, and may have become wide since.
+        """
+        left = check.integer("what is left", left, 128)
+        return Transaction().when(self.key, Is(value=f"{left:d}")).add(self.payer, left, must_exist=True, wide=True).delete(self.key)
 
     def release(self, left: int) -> Transaction:
         """Is void, but is declined before the expiry."""
@@ -68,4 +71,4 @@ def _time_key(prefix: str, time: int) -> str:
 
 
 def _positive(amount: int) -> int:
-    return amount if check.integer("the amount", amount) > 0 else check.refuse("the amount", "positive", amount)
+    return amount if check.integer("the amount", amount, 128) > 0 else check.refuse("the amount", "positive", amount)

@@ -27,7 +27,8 @@ _jitter = random.SystemRandom()
 class Call:
     """One call of the user's."""
 
-    # Set for a write, from just before it is first sent.
+    # These are set for a call that changes something, from just before it is first sent. One on a cursor has no ID.
+    writes = False
     request_id: str | None = None
     request_date: int | None = None
     # An attempt at the write may have applied.
@@ -52,7 +53,7 @@ class Call:
 
     async def failed(self, failure: Failure) -> None:
         """Waits for the next attempt, or raises the error that ends the call."""
-        self.in_doubt |= self.request_id is not None and failure.reason == "OUTCOME_UNKNOWN"
+        self.in_doubt |= self.writes and failure.reason == "OUTCOME_UNKNOWN"
         pause = self._pause * (OVERLOAD_FACTOR if failure.reason == "OVERLOADED" else 1) * _jitter.uniform(0.5, 1.5)
         if failure.passing and not self._nodes.closed and time.monotonic() + pause + LEAST_RETRY < self.deadline:
             self._pause = min(2 * self._pause, MAX_PAUSE)
@@ -70,7 +71,8 @@ class Call:
         if reason == "REQUEST_ID_FORGOTTEN":
             return OutcomeUnknownError(reason, message)
         # A refusal may be one node's, or of one moment. Only the ID's record, which a decline comes from too, speaks for earlier attempts.
-        if reason in MISTAKES and (not self.in_doubt or reason == "REQUEST_ID_REUSED"):
+        # If there is no cursor, nothing is left of what they did.
+        if reason in MISTAKES and (not self.in_doubt or reason in ("REQUEST_ID_REUSED", "NOT_FOUND")):
             return InvalidError(reason, message)
         if self.in_doubt:
             return OutcomeUnknownError("OUTCOME_UNKNOWN", f"the write may or may not have applied: {message}")

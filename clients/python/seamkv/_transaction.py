@@ -1,7 +1,10 @@
+import copy
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass
 from itertools import takewhile
 from typing import Literal
+
+from google.protobuf.internal.containers import RepeatedCompositeFieldContainer
 
 from . import _input as check
 from . import _wire_pb2 as wire
@@ -53,8 +56,16 @@ class Transaction:
 
     def __init__(self) -> None:
         self._message = wire.Transaction()
-        self._branch = self._message.operations
+        self._in_otherwise = False
         self._first_written = b""
+
+    def __copy__(self) -> "Transaction":
+        """A copy shares nothing, or what is added to a payment would be added to its template too."""
+        return copy.deepcopy(self)
+
+    @property
+    def _branch(self) -> "RepeatedCompositeFieldContainer[wire.Operation]":
+        return self._message.otherwise if self._in_otherwise else self._message.operations
 
     def when(self, subject: Data | Span, comparison: Is) -> "Transaction":
         """Requires that a key, or every key of a span, passes a comparison."""
@@ -83,7 +94,7 @@ class Transaction:
 
     def otherwise(self) -> "Transaction":
         """Makes the operations that follow run only if a condition fails. Without any, the transaction is then declined."""
-        self._branch = self._message.otherwise
+        self._in_otherwise = True
         return self
 
     def get(self, key: Data) -> "Transaction":

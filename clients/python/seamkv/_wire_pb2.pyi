@@ -141,14 +141,16 @@ class Condition(_message.Message):
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., span: _Optional[_Union[Span, _Mapping]] = ..., commit_time: _Optional[_Union[Period, _Mapping]] = ..., **kwargs) -> None: ...
 
 class CreateCursorRequest(_message.Message):
-    __slots__ = ["name", "span", "ttl_seconds"]
+    __slots__ = ["as_of", "name", "span", "ttl_seconds"]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
     TTL_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    as_of: int
     name: str
     span: Span
     ttl_seconds: int
-    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[Span, _Mapping]] = ..., ttl_seconds: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[Span, _Mapping]] = ..., ttl_seconds: _Optional[int] = ..., as_of: _Optional[int] = ...) -> None: ...
 
 class Cursor(_message.Message):
     __slots__ = ["by", "end", "end_bytes", "expires", "name", "new", "position", "start", "start_bytes", "timestamp"]
@@ -191,10 +193,12 @@ class DeleteRequest(_message.Message):
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., conditions: _Optional[_Iterable[_Union[Comparison, _Mapping]]] = ..., return_previous: bool = ..., request_id: _Optional[str] = ..., request_date: _Optional[int] = ...) -> None: ...
 
 class DropCursorRequest(_message.Message):
-    __slots__ = ["name"]
+    __slots__ = ["as_of", "name"]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    as_of: int
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., as_of: _Optional[int] = ...) -> None: ...
 
 class DropCursorResponse(_message.Message):
     __slots__ = []
@@ -281,10 +285,12 @@ class ListCursorsRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ListCursorsResponse(_message.Message):
-    __slots__ = ["cursors"]
+    __slots__ = ["as_of", "cursors"]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
     CURSORS_FIELD_NUMBER: _ClassVar[int]
+    as_of: int
     cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
-    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ...) -> None: ...
+    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., as_of: _Optional[int] = ...) -> None: ...
 
 class NowRequest(_message.Message):
     __slots__ = []

@@ -1,6 +1,8 @@
 """The package against nodes that follow a script."""
 
 import asyncio
+import copy
+import pickle
 import threading
 import unittest
 from collections.abc import Callable, Iterator
@@ -33,6 +35,8 @@ class Fake:
         self.steps = list(steps)
         self.batches: list[tuple[int, list[wire.Transaction]]] = []
         self.readings = 0
+        # The as_of of the calls on cursors.
+        self.moments: set[int] = set()
         self.endpoints = [self.serve(test, node) for node in range(2)]
         self.seam = Client(self.endpoints, insecure=True, timeout=60)
         test.addCleanup(self.seam.close)
@@ -41,6 +45,10 @@ class Fake:
         handlers = {
             "Now": grpc.unary_unary_rpc_method_handler(self.now),
             "BatchCommit": grpc.unary_unary_rpc_method_handler(partial(self.commit, node)),
+            "ListCursors": grpc.unary_unary_rpc_method_handler(self.list_cursors),
+            "CreateCursor": grpc.unary_unary_rpc_method_handler(self.change_cursor, wire.CreateCursorRequest.FromString),
+            "AdvanceCursor": grpc.unary_unary_rpc_method_handler(self.change_cursor),
+            "DropCursor": grpc.unary_unary_rpc_method_handler(self.change_cursor, wire.DropCursorRequest.FromString),
             "Watch": grpc.unary_stream_rpc_method_handler(self.watch),
         }
         server = grpc.server(ThreadPoolExecutor(16), [grpc.method_handlers_generic_handler("seam.api.v1.Seam", handlers)])
@@ -63,6 +71,18 @@ class Fake:
             context.abort(grpc.StatusCode.UNAVAILABLE, "broken")
         outcome = {"committed": {"replayed": step == "replay"}} if step in ("commit", "replay") else {"error": {"reason": step}}
         return wire.BatchCommitResponse(outcomes=[outcome] * len(transactions)).SerializeToString()
+
+    def list_cursors(self, _: bytes, context: grpc.ServicerContext) -> bytes:
+        self.readings += 1
+        return wire.ListCursorsResponse(as_of=self.readings).SerializeToString()
+
+    def change_cursor(self, request: object, context: grpc.ServicerContext) -> None:
+        self.moments.add(getattr(request, "as_of", 0))
+        step = self.steps.pop(0) if len(self.steps) > 1 else self.steps[0]
+        if step != "break":
+            detail = {"type_url": "/seam.api.v1.Error", "value": wire.Error(reason=step).SerializeToString()}
+            context.set_trailing_metadata([("grpc-status-details-bin", wire.Status(details=[detail]).SerializeToString())])
+        context.abort(grpc.StatusCode.UNAVAILABLE, "broken")
 
     def watch(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
         position = wire.WatchRequest.FromString(request).position
@@ -112,6 +132,29 @@ class Retries(unittest.TestCase):
                 error = caught.exception
                 self.assertEqual((error.reason, error.request_id, error.request_date), (reason, "id", NOW))
         self.assertRaises(UnavailableError, Fake(self, "break").seam.commit, Transaction().get("a"), timeout=0.2)
+
+    def test_a_call_on_a_cursor_names_one_moment_in_all_its_attempts_and_hides_no_change(self) -> None:
+        creating, dropping = Fake(self, "break"), Fake(self, "break", "NOT_FOUND")
+        self.assertRaises(OutcomeUnknownError, creating.seam.create_cursor, "c", prefix="a", timeout=2)
+        self.assertRaises(OutcomeUnknownError, Fake(self, "break").seam.advance_cursor, "c", "1@c", timeout=0.2)
+        dropping.seam.drop_cursor("c")
+        for fake in creating, dropping:
+            self.assertTrue(len(fake.moments) == 1 and 0 not in fake.moments)
+        self.assertRaisesRegex(InvalidError, "NOT_FOUND", Fake(self, "NOT_FOUND").seam.drop_cursor, "c")
+
+    def test_a_copy_of_a_transaction_is_whole_and_leaves_its_template_alone(self) -> None:
+        for make in copy.copy, copy.deepcopy, lambda template: pickle.loads(pickle.dumps(template)):
+            fake, template = Fake(self, "commit"), Transaction().add("payments", 1)
+            fake.seam.commit(make(template).transfer("a", "b", 1).otherwise().get("a"))
+            sent = fake.batches[-1][1][0]
+            self.assertEqual((len(sent.operations), len(sent.otherwise)), (3, 1))
+            fake.seam.commit(template)
+            self.assertEqual(len(fake.batches[-1][1][0].operations), 1)
+
+    def test_a_made_up_id_begins_as_its_key_does(self) -> None:
+        fake = Fake(self, "commit")
+        fake.seam.commit(Transaction().put(b"a/\xffb", ""))
+        self.assertRegex(fake.batches[0][1][0].request_id, "^a/#")
 
     def test_transactions_that_are_made_together_go_in_batches_but_for_a_cancelled_one(self) -> None:
         fake = Fake(self, "commit")

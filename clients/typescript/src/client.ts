@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import { type DescMessage, fromBinary, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import { Batcher } from "./batcher";
 import { Clock } from "./clock";
-import { invalid } from "./errors";
+import { invalid, type SeamError } from "./errors";
 import { type Changes, type Cursor, cursorOf, Feed } from "./feed";
 import type { Data, Integer, Span } from "./input";
 import * as input from "./input";
@@ -140,7 +140,8 @@ export class Client {
   }
 
   /** Reads a key, and returns undefined if it is absent. */
-  async get(key: Data, options: ReadOptions = {}): Promise<Item | undefined> {
+  async get(key: Data, options: ReadOptions = {}, ...surplus: never[]): Promise<Item | undefined> {
+    input.none(surplus);
     input.only(options, readOptions);
     const request = encode(wire.GetRequestSchema, { keyBytes: input.key(key), ...timeOf(options) });
     const answer = await this.#newCall(options).run(async (limitMs) => {
@@ -154,7 +155,9 @@ export class Client {
   async getMany(
     keys: readonly Data[],
     options: Omit<ReadOptions, "recent"> = {},
+    ...surplus: never[]
   ): Promise<{ timestamp: bigint; items: (Item | undefined)[] }> {
+    input.none(surplus);
     input.only(options, ["at", "timeoutMs"]);
     const keysBytes = Array.from(input.list("the keys", keys), input.key);
     const request = encode(wire.BatchGetRequestSchema, { keysBytes, at: timeOf(options).at });
@@ -163,14 +166,16 @@ export class Client {
   }
 
   /** Reads a span in order, at one timestamp. */
-  async *scan(options: ScanOptions = {}): AsyncGenerator<Item, void> {
+  async *scan(options: ScanOptions = {}, ...surplus: never[]): AsyncGenerator<Item, void> {
+    input.none(surplus);
     for await (const page of this.pages(options)) {
       yield* page.items;
     }
   }
 
   /** Is `scan`, a page at a time and with the timestamp. The timeout is for each page. */
-  async *pages(options: ScanOptions = {}): AsyncGenerator<Page, void> {
+  async *pages(options: ScanOptions = {}, ...surplus: never[]): AsyncGenerator<Page, void> {
+    input.none(surplus);
     input.only(options, [...input.spanOptions, ...readOptions, "limit", "reverse", "keysOnly", "snapshot"]);
     const scan = {
       ...input.span(options),
@@ -192,13 +197,15 @@ export class Client {
     } while (pageToken !== "" && left > 0);
   }
 
-  async put(key: Data, value: Data, options: PutOptions = {}): Promise<Written> {
+  async put(key: Data, value: Data, options: PutOptions = {}, ...surplus: never[]): Promise<Written> {
+    input.none(surplus);
     const write = { ...writeOf(key, options), valueBytes: input.bytes("a value", value) };
     const [call, request] = await this.#newWrite(wire.PutRequestSchema, write, options);
     return writtenOf(await this.#unary(call, "Put", request, wire.WriteResponseSchema));
   }
 
-  async delete(key: Data, options: PutOptions = {}): Promise<Written> {
+  async delete(key: Data, options: PutOptions = {}, ...surplus: never[]): Promise<Written> {
+    input.none(surplus);
     const [call, request] = await this.#newWrite(wire.DeleteRequestSchema, writeOf(key, options), options);
     return writtenOf(await this.#unary(call, "Delete", request, wire.WriteResponseSchema));
   }
@@ -208,7 +215,9 @@ export class Client {
     key: Data,
     amount: Integer,
     options: WriteOptions & { min?: Integer; max?: Integer } = {},
+    ...surplus: never[]
   ): Promise<{ timestamp: bigint; total: bigint }> {
+    input.none(surplus);
     input.only(options, [...writeOptions, "min", "max"]);
     const [min, max] = [input.optionalInteger("min", options.min), input.optionalInteger("max", options.max)];
     const add = { keyBytes: input.key(key), amount: input.integer("the amount", amount), min, max };
@@ -218,13 +227,21 @@ export class Client {
   }
 
   /** Moves an amount between two counters. By default it refuses an overdraft and a missing account. */
-  async transfer(from: Data, to: Data, amount: Integer, options: WriteOptions & TransferGuards = {}): Promise<Committed> {
+  async transfer(
+    from: Data,
+    to: Data,
+    amount: Integer,
+    options: WriteOptions & TransferGuards = {},
+    ...surplus: never[]
+  ): Promise<Committed> {
+    input.none(surplus);
     input.only(options, transferOptions);
     const { min, max, allowOverdraft, mustExist, wide } = options;
     return this.#commit(new Transaction().transfer(from, to, amount, { min, max, allowOverdraft, mustExist, wide }), options);
   }
 
-  async commit(transaction: Transaction, options: WriteOptions = {}): Promise<Committed> {
+  async commit(transaction: Transaction, options: WriteOptions = {}, ...surplus: never[]): Promise<Committed> {
+    input.none(surplus);
     input.only(options, writeOptions);
     if (!(transaction instanceof Transaction)) {
       input.refuse("the transaction", "a Transaction", transaction);
@@ -233,17 +250,25 @@ export class Client {
   }
 
   /** Says what became of the request ID of a transfer or a transaction. */
-  async transactionStatus(requestId: string, options: Omit<WriteOptions, "requestId"> = {}): Promise<RequestStatus> {
+  async transactionStatus(requestId: string, options: Omit<WriteOptions, "requestId"> = {}, ...surplus: never[]): Promise<RequestStatus> {
+    input.none(surplus);
     return this.#status({ transaction: true }, requestId, options);
   }
 
   /** Says what became of the request ID of a put, a delete or an add, which is unique only for its key. */
-  async requestStatus(key: Data, requestId: string, options: Omit<WriteOptions, "requestId"> = {}): Promise<RequestStatus> {
+  async requestStatus(
+    key: Data,
+    requestId: string,
+    options: Omit<WriteOptions, "requestId"> = {},
+    ...surplus: never[]
+  ): Promise<RequestStatus> {
+    input.none(surplus);
     return this.#status({ keyBytes: input.key(key) }, requestId, options);
   }
 
   /** Gives every change to a span once and in order, through failures of nodes, until you stop or close the client. */
-  async *watch(options: WatchOptions = {}): AsyncGenerator<Changes, void> {
+  async *watch(options: WatchOptions = {}, ...surplus: never[]): AsyncGenerator<Changes, void> {
+    input.none(surplus);
     input.only(options, [...input.spanOptions, "position", "after", "cursor", "returnPrevious", "timeoutMs"]);
     const request = {
       ...input.span(options),
@@ -255,37 +280,55 @@ export class Client {
     yield* new Feed(this.#nodes, request, input.duration("timeoutMs", options.timeoutMs, this.#timeoutMs)).follow();
   }
 
-  /** Keeps a span's history from now on, for up to `ttlSeconds` behind. If you have that cursor already, it stays where it is. */
-  async createCursor(name: string, options: Span & CallOptions & { ttlSeconds?: Integer }): Promise<Cursor> {
+  /**
+   * Keeps a span's history from now on, for up to `ttlSeconds` behind. If you have that cursor already, it stays where it is.
+   * One that has lapsed is NOT_FOUND until you drop it, since its reader has missed changes.
+   */
+  async createCursor(name: string, options: Span & CallOptions & { ttlSeconds?: Integer }, ...surplus: never[]): Promise<Cursor> {
+    input.none(surplus);
     input.only(options, [...input.spanOptions, "ttlSeconds", "timeoutMs"]);
     const ttlSeconds = input.optionalInteger("ttlSeconds", options.ttlSeconds);
-    const request = encode(wire.CreateCursorRequestSchema, { name: input.text("the name", name), span: input.span(options), ttlSeconds });
-    return cursorOf(await this.#unary(this.#newCall(options), "CreateCursor", request, wire.CursorSchema));
+    const cursor = { name: input.text("the name", name), span: input.span(options), ttlSeconds };
+    const call = this.#newCall(options);
+    const request = encode(wire.CreateCursorRequestSchema, { ...cursor, asOf: await this.#beginOnCursor(call) });
+    return cursorOf(await this.#unary(call, "CreateCursor", request, wire.CursorSchema));
   }
 
   /** Gives up a cursor's history before a position. Call it once the changes through there are saved, and at most every few seconds. */
-  async advanceCursor(name: string, position: string, options: CallOptions = {}): Promise<Cursor> {
+  async advanceCursor(name: string, position: string, options: CallOptions = {}, ...surplus: never[]): Promise<Cursor> {
+    input.none(surplus);
     input.only(options, ["timeoutMs"]);
     const request = { name: input.text("the name", name), position: input.text("the position", position) };
     const encoded = encode(wire.AdvanceCursorRequestSchema, request);
-    return cursorOf(await this.#unary(this.#newCall(options), "AdvanceCursor", encoded, wire.CursorSchema));
+    const call = this.#newCall(options);
+    call.writes = true;
+    return cursorOf(await this.#unary(call, "AdvanceCursor", encoded, wire.CursorSchema));
   }
 
   /** Lists the cursors whose keys you may read, the furthest behind first. */
-  async listCursors(options: CallOptions = {}): Promise<Cursor[]> {
+  async listCursors(options: CallOptions = {}, ...surplus: never[]): Promise<Cursor[]> {
+    input.none(surplus);
     input.only(options, ["timeoutMs"]);
     const { cursors } = await this.#unary(this.#newCall(options), "ListCursors", new Uint8Array(), wire.ListCursorsResponseSchema);
     return cursors.map(cursorOf);
   }
 
-  async dropCursor(name: string, options: CallOptions = {}): Promise<void> {
+  async dropCursor(name: string, options: CallOptions = {}, ...surplus: never[]): Promise<void> {
+    input.none(surplus);
     input.only(options, ["timeoutMs"]);
-    const request = encode(wire.DropCursorRequestSchema, { name: input.text("the name", name) });
-    await this.#unary(this.#newCall(options), "DropCursor", request, wire.DropCursorResponseSchema);
+    input.text("the name", name);
+    const call = this.#newCall(options);
+    const request = encode(wire.DropCursorRequestSchema, { name, asOf: await this.#beginOnCursor(call) });
+    await this.#unary(call, "DropCursor", request, wire.DropCursorResponseSchema).catch((error: SeamError) => {
+      if (error.reason !== "NOT_FOUND" || !call.inDoubt) {
+        throw error;
+      }
+    });
   }
 
   /** Reads the cluster's clock, for a `requestDate` or a read of the past. */
-  async now(options: CallOptions = {}): Promise<bigint> {
+  async now(options: CallOptions = {}, ...surplus: never[]): Promise<bigint> {
+    input.none(surplus);
     input.only(options, ["timeoutMs"]);
     return (await this.#unary(this.#newCall(options), "Now", new Uint8Array(), wire.NowResponseSchema)).timestamp;
   }
@@ -297,6 +340,13 @@ export class Client {
 
   #newCall({ timeoutMs }: CallOptions): Call {
     return new Call(this.#nodes, input.duration("timeoutMs", timeoutMs, this.#timeoutMs));
+  }
+
+  /** Returns the moment before a call's first attempt, so that no attempt can undo what is done after the call. */
+  async #beginOnCursor(call: Call): Promise<bigint> {
+    const { asOf } = await this.#unary(call, "ListCursors", new Uint8Array(), wire.ListCursorsResponseSchema);
+    call.writes = true;
+    return asOf;
   }
 
   /** Encodes a write with its ID and date, which no attempt changes. An ID that it makes begins with `near`. */
@@ -312,6 +362,7 @@ export class Client {
     }
     const requestId = options.requestId === undefined ? newId(near) : idOf(options.requestId);
     const requestDate = dateOf(options) ?? this.#clock.estimate() ?? (await call.run((limitMs) => this.#clock.read(limitMs)));
+    call.writes = true;
     call.request = { requestId, requestDate };
     return [call, encode(schema, Object.assign(write, call.request))];
   }

@@ -16,7 +16,7 @@ export class Hold {
   constructor(
     readonly id: string,
     readonly payer: string,
-    /** In Unix nanoseconds. Take it from `now()`. */
+    /** In Unix nanoseconds. Take it once from `now()`, and save it with the ID. */
     readonly expiresAt: bigint,
     prefix = PREFIX,
   ) {
@@ -38,29 +38,38 @@ export class Hold {
     return { start: `${prefix}0`, end: timeKey(prefix, now) };
   }
 
-  /** Takes the amount from the payer, who must have it. */
-  authorize(amount: Integer): Transaction {
-    const sum = positive(amount);
+  /** Takes the amount from the payer, who must have it. `wide` is as in an add. */
+  authorize(amount: Integer, options: { wide?: boolean } = {}, ...surplus: never[]): Transaction {
+    input.none(surplus);
+    input.only(options, ["wide"]);
+    const [sum, wide] = [positive(amount), options.wide];
     const hold = new Transaction().before(this.expiresAt).when(this.key, { exists: false }).balanced();
-    return hold.add(this.payer, -sum, { min: 0, mustExist: true }).add(this.key, sum);
+    return hold.add(this.payer, -sum, { min: 0, mustExist: true, wide }).add(this.key, sum, { wide });
   }
 
   /** Pays some or all of what is left. It is declined from the moment of the expiry, whether or not the hold has been released. */
-  capture(payee: string, amount: Integer): Transaction {
-    return new Transaction().before(this.expiresAt).transfer(this.key, payee, positive(amount)).balanced();
+  capture(payee: string, amount: Integer, options: { wide?: boolean } = {}, ...surplus: never[]): Transaction {
+    input.none(surplus);
+    input.only(options, ["wide"]);
+    return new Transaction().before(this.expiresAt).transfer(this.key, payee, positive(amount), options).balanced();
   }
 
-  /** Gives the payer what is left, which is the value that you read from `key`. If that has changed it is declined, so read again. */
-  void(left: Integer): Transaction {
-    const sum = input.integer("what is left", left);
+  /**
+   * Gives the payer what is left, which is the value that you read from `key`. If that has changed it is declined, so read again.
+   * The payer must exist, and may have become wide since.
+   */
+  void(left: Integer, ...surplus: never[]): Transaction {
+    input.none(surplus);
+    const sum = input.integer("what is left", left, 128);
     return new Transaction()
       .when(this.key, { value: `${sum}` })
-      .add(this.payer, sum)
+      .add(this.payer, sum, { mustExist: true, wide: true })
       .delete(this.key);
   }
 
   /** Is `void`, but is declined before the expiry. */
-  release(left: Integer): Transaction {
+  release(left: Integer, ...surplus: never[]): Transaction {
+    input.none(surplus);
     return this.void(left).notBefore(this.expiresAt);
   }
 }
@@ -73,6 +82,6 @@ function timeKey(prefix: string, time: bigint): string {
 }
 
 function positive(amount: Integer): bigint {
-  const sum = input.integer("the amount", amount);
+  const sum = input.integer("the amount", amount, 128);
   return sum > 0n ? sum : input.refuse("the amount", "positive", amount);
 }

@@ -22,10 +22,19 @@ export function refuse(name: string, expected: string, value: unknown): never {
   throw invalid(`${name} must be ${expected}, and is ${inspect(value, { depth: 0, maxStringLength: 40, maxArrayLength: 4 })}`);
 }
 
+/** Refuses an argument that a call does not take, which might be a guard or a request ID. */
+export function none(surplus: readonly unknown[]): void {
+  const extra = surplus.find((argument) => argument !== undefined);
+  if (extra !== undefined) {
+    refuse("an argument past the last that this call takes", "left out", extra);
+  }
+}
+
 /** Refuses a misspelled option, which might be a guard or a request ID. */
 export function only<T extends object>(options: T, names: readonly (keyof T)[]): void {
-  if (typeof options !== "object" || options === null || Array.isArray(options)) {
-    refuse("the options", "an object", options);
+  // A Promise or a Map would pass for no options. The prototype would not tell, since a test runner's objects have another.
+  if (Object.prototype.toString.call(options) !== "[object Object]") {
+    refuse("the options", "an object of names and values", options);
   }
   for (const name in options) {
     if (!names.includes(name)) {

@@ -26,7 +26,8 @@ const OVERLOAD_FACTOR = 10;
 /** One call of the user's. */
 export class Call {
   readonly deadline: number;
-  /** Set for a write, from just before it is first sent. */
+  /** These are set for a call that changes something, from just before it is first sent. One on a cursor has no ID. */
+  writes = false;
   request: { requestId: string; requestDate: bigint } | undefined;
   /** An attempt at the write may have applied. */
   inDoubt = false;
@@ -57,7 +58,7 @@ export class Call {
 
   /** Waits for the next attempt, or throws the error that ends the call. */
   async failed(failure: Failure): Promise<void> {
-    this.inDoubt ||= this.request !== undefined && failure.reason === "OUTCOME_UNKNOWN";
+    this.inDoubt ||= this.writes && failure.reason === "OUTCOME_UNKNOWN";
     if (failure.passing && !this.nodes.closed) {
       const pause = Math.min(2 ** this.#failures++, MAX_PAUSE_MS) * (failure.reason === "OVERLOADED" ? OVERLOAD_FACTOR : 1);
       const jittered = pause * (0.5 + Math.random());
@@ -79,7 +80,8 @@ export class Call {
       return new OutcomeUnknownError(reason, message);
     }
     // A refusal may be one node's, or of one moment. Only the ID's record, which a decline comes from too, speaks for earlier attempts.
-    if ((mistakes as readonly Reason[]).includes(reason) && (!this.inDoubt || reason === "REQUEST_ID_REUSED")) {
+    // If there is no cursor, nothing is left of what they did.
+    if ((mistakes as readonly Reason[]).includes(reason) && (!this.inDoubt || reason === "REQUEST_ID_REUSED" || reason === "NOT_FOUND")) {
       return new InvalidError(reason, message);
     }
     if (this.inDoubt) {

@@ -55,8 +55,13 @@ export class Transaction {
   /** @internal */
   firstWritten: Uint8Array | undefined;
 
+  constructor(...surplus: never[]) {
+    input.none(surplus);
+  }
+
   /** Requires that a key, or every key of a span, passes a comparison. */
-  when(subject: Data | Span, comparison: Comparison): this {
+  when(subject: Data | Span, comparison: Comparison, ...surplus: never[]): this {
+    input.none(surplus);
     const isSpan = typeof subject === "object" && !(subject instanceof Uint8Array);
     const where = isSpan ? { span: spanOf(subject) } : { keyBytes: input.key(subject) };
     this.#conditions.push({ ...where, is: comparisonOf(comparison) });
@@ -64,34 +69,40 @@ export class Transaction {
   }
 
   /** Requires that the transaction's own timestamp is earlier than one in Unix nanoseconds. */
-  before(timestamp: bigint): this {
+  before(timestamp: bigint, ...surplus: never[]): this {
+    input.none(surplus);
     this.#conditions.push({ commitTime: { before: input.integer("the time", timestamp) } });
     return this;
   }
 
   /** Holds exactly when `before` does not. */
-  notBefore(timestamp: bigint): this {
+  notBefore(timestamp: bigint, ...surplus: never[]): this {
+    input.none(surplus);
     this.#conditions.push({ commitTime: { notBefore: input.integer("the time", timestamp) } });
     return this;
   }
 
   /** Makes the transaction invalid unless its adds sum to 0, and likewise those after `otherwise`. */
-  balanced(): this {
+  balanced(...surplus: never[]): this {
+    input.none(surplus);
     this.#balanced = true;
     return this;
   }
 
   /** Makes the operations that follow run only if a condition fails. Without any, the transaction is then declined. */
-  otherwise(): this {
+  otherwise(...surplus: never[]): this {
+    input.none(surplus);
     this.#otherwise ??= [];
     return this;
   }
 
-  get(key: Data): this {
+  get(key: Data, ...surplus: never[]): this {
+    input.none(surplus);
     return this.#then({ case: "get", value: { keyBytes: input.key(key) } });
   }
 
-  scan(span: Span): this {
+  scan(span: Span, ...surplus: never[]): this {
+    input.none(surplus);
     return this.#then({ case: "scan", value: spanOf(span) });
   }
 
@@ -99,7 +110,8 @@ export class Transaction {
    * A key that is made of fields begins with text, and has a `sequenceOf` or a `commitTime`, padded to 19 digits so that keys sort by it.
    * The result has that key. If it exists, the transaction is declined.
    */
-  put(key: Data | readonly Field[], value: Data | readonly Field[]): this {
+  put(key: Data | readonly Field[], value: Data | readonly Field[], ...surplus: never[]): this {
+    input.none(surplus);
     const content = Array.isArray(value) ? { fields: value.map(fieldOf) } : { valueBytes: input.bytes("a value", value as Data) };
     if (Array.isArray(key)) {
       const text = key
@@ -117,18 +129,21 @@ export class Transaction {
     return this.#then({ case: "put", value: { keyBytes, ...content } }, keyBytes);
   }
 
-  delete(key: Data): this {
+  delete(key: Data, ...surplus: never[]): this {
+    input.none(surplus);
     const keyBytes = input.key(key);
     return this.#then({ case: "delete", value: { keyBytes } }, keyBytes);
   }
 
-  deleteSpan(span: Span): this {
+  deleteSpan(span: Span, ...surplus: never[]): this {
+    input.none(surplus);
     const value = spanOf(span);
     return this.#then({ case: "deleteSpan", value }, value.startBytes);
   }
 
   /** Adds to a counter, which is decimal text and 0 if absent. */
-  add(key: Data, amount: Integer, guards: AddGuards = {}): this {
+  add(key: Data, amount: Integer, guards: AddGuards = {}, ...surplus: never[]): this {
+    input.none(surplus);
     input.only(guards, ["min", "max", "mustExist", "returnTotal", "wide"]);
     const bits = bitsOf(guards);
     const [min, max] = [input.optionalInteger("min", guards.min, bits), input.optionalInteger("max", guards.max, bits)];
@@ -140,7 +155,8 @@ export class Transaction {
   }
 
   /** Is two adds. By default it refuses an overdraft and a missing account. */
-  transfer(from: Data, to: Data, amount: Integer, guards: TransferGuards = {}): this {
+  transfer(from: Data, to: Data, amount: Integer, guards: TransferGuards = {}, ...surplus: never[]): this {
+    input.none(surplus);
     input.only(guards, ["min", "max", "allowOverdraft", "mustExist", "wide"]);
     const bits = bitsOf(guards);
     const [payer, payee, sum] = [input.key(from), input.key(to), input.integer("the amount", amount, bits)];

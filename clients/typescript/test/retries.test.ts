@@ -6,7 +6,7 @@ import { type TestContext, test } from "node:test";
 import { promisify } from "node:util";
 import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
-import { Client, Transaction } from "seamkv";
+import { Client, Hold, Transaction } from "seamkv";
 
 const wire = require(join(dirname(require.resolve("seamkv")), "wire_pb.js"));
 const { Error_Reason: Reason } = wire;
@@ -29,6 +29,8 @@ interface Fake {
   /** The last is repeated. */
   steps: Step[];
   calls: number;
+  /** The asOf of the calls on cursors. */
+  moments: Set<bigint>;
   batches: { node: number; transactions: { requestId: string; requestDate: bigint }[] }[];
 }
 
@@ -59,6 +61,19 @@ function serve(fake: Fake, node: number): grpc.Server {
       call.write(encode(wire.BatchCommitResponseSchema, { outcomes: transactions.map(() => outcome) }), () => call.end());
     }
   });
+  handle("ListCursors", (call) => call.write(encode(wire.ListCursorsResponseSchema, { asOf: BigInt(fake.calls) }), () => call.end()));
+  for (const name of ["CreateCursor", "AdvanceCursor", "DropCursor"]) {
+    handle(name, (call) => {
+      fake.moments.add(fromBinary(wire[`${name}RequestSchema`], call.request).asOf);
+      const step = fake.steps.length > 1 ? fake.steps.shift() : fake.steps[0];
+      const metadata = new grpc.Metadata();
+      if (step !== "break") {
+        const detail = { typeUrl: "/seam.api.v1.Error", value: encode(wire.ErrorSchema, { reason: step }) };
+        metadata.set("grpc-status-details-bin", encode(wire.StatusSchema, { details: [detail] }));
+      }
+      call.emit("error", { code: grpc.status.UNAVAILABLE, metadata });
+    });
+  }
   handle("Watch", (call) => {
     const { position = "" } = fromBinary(wire.WatchRequestSchema, call.request);
     for (const [keys, checkpoint] of feeds[position] ?? []) {
@@ -73,7 +88,7 @@ function serve(fake: Fake, node: number): grpc.Server {
 }
 
 async function start(t: TestContext, ...steps: Step[]): Promise<Fake> {
-  const fake = { steps, calls: 0, batches: [] } as Fake;
+  const fake = { steps, calls: 0, moments: new Set(), batches: [] } as Fake;
   const endpoints: string[] = [];
   for (const node of [0, 1]) {
     const server = serve(fake, node);
@@ -125,6 +140,20 @@ test("an error says that nothing changed only if no attempt may have applied", a
   await assert.rejects(seam.commit(new Transaction().get("a"), { timeoutMs: 200 }), { name: "UnavailableError" });
 });
 
+test("a call on a cursor names one moment in all its attempts, and hides no change", async (t) => {
+  const [unknown, timeoutMs] = [{ name: "OutcomeUnknownError" }, 2000];
+  const [creating, advancing, dropping] = [await start(t, "break"), await start(t, "break"), await start(t, "break", Reason.NOT_FOUND)];
+  await Promise.all([
+    assert.rejects(creating.seam.createCursor("c", { prefix: "a", timeoutMs }), unknown),
+    assert.rejects(advancing.seam.advanceCursor("c", "1@c", { timeoutMs }), unknown),
+    dropping.seam.dropCursor("c"),
+  ]);
+  for (const { moments } of [creating, dropping]) {
+    assert.ok(moments.size === 1 && !moments.has(0n));
+  }
+  await assert.rejects((await start(t, Reason.NOT_FOUND)).seam.dropCursor("c"), { name: "InvalidError", reason: "NOT_FOUND" });
+});
+
 test("transactions that are made together go in batches", async (t) => {
   const { seam, batches } = await start(t, "commit");
   await seam.transfer("a", "b", 1n);
@@ -171,6 +200,14 @@ test("bad input gets a clear error, and sends nothing", async (t) => {
     [/true or false/, () => seam.transfer("a", "b", 1n, { allowOverdraft: "false" })],
     [/no option "request_id"/, () => seam.transfer("a", "b", 1n, { request_id: "x" })],
     [/options must be an object/, () => seam.transfer("a", "b", 1n, "rent-1")],
+    [/options must be an object/, () => seam.add("a", -1, Promise.resolve({ min: 0 }))],
+    [/options must be an object/, () => seam.add("a", -1, new Map([["min", 0]]))],
+    [/past the last/, () => seam.transfer("a", "b", 1n, { min: 0 }, { requestId: "x" })],
+    [/past the last/, () => new Transaction().put("a", "b", { when: { exists: false } })],
+    [/past the last/, () => new Transaction().delete("a", { when: { exists: false } })],
+    [/past the last/, () => new Transaction({ requestId: "x" })],
+    [/past the last/, () => new Hold("1", "a", NOW).void(1, { requestId: "x" })],
+    [/no option "requestId"/, () => new Hold("1", "a", NOW).authorize(1, { requestId: "x" })],
     [/requestId/, () => seam.transfer("a", "b", 1n, { requestId: "" })],
     [/needs a requestId/, () => seam.transfer("a", "b", 1n, { requestDate: NOW })],
     [/surrogate/, () => seam.put("a", "\ud800")],

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/controller"
@@ -63,6 +64,9 @@ func (s *opening) loadSystem() error {
 func (s *Store) SystemPoll() *seampb.SystemOp {
 	s.env.System.PollBegan.Store(int64(s.runtime.Mono()))
 	c, keep := s.System(), controller.HistoryKept(s.Settings())
+	if s.env.Versions.MayWrite(version.Five) {
+		c = c.WithCursorLog()
+	}
 	horizon := s.env.Peers.Expired(keep)
 	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Load() {
 		horizon = 0

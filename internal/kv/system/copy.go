@@ -40,8 +40,10 @@ type Copy struct {
 	Policies Policies
 	Pins     []*seampb.Pin
 	Cursors  Cursors
-	Horizon  int64
-	Backups  []*seampb.BackupJob
+	// CursorLog is nil until a cursor is changed at cluster version 5.
+	CursorLog *seampb.CursorLog
+	Horizon   int64
+	Backups   []*seampb.BackupJob
 	// Lacking keeps the history that backups have had to leave for later.
 	Lacking Cursors
 	// Ages is read through [Marks].
@@ -75,7 +77,7 @@ func Decode(r Records) (*Copy, error) {
 	}
 	compacted, _ := binary.Varint(r.Get(CompactedKey))
 	c := &Copy{
-		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Cursors: pins.Cursors, Horizon: pins.Horizon, Backups: backups.Jobs,
+		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Cursors: pins.Cursors, CursorLog: pins.CursorLog, Horizon: pins.Horizon, Backups: backups.Jobs,
 		Ages: &ages, Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
 	}
 	c.Lacking = c.lacking()

@@ -21,6 +21,8 @@ const (
 	MaxCursorAge = 7 * 24 * time.Hour
 	// MaxCursorBytes keeps the record small, since every poll brings it. That is about 120 cursors.
 	MaxCursorBytes = 12 << 10
+	// The log has the room that the cursors leave. It keeps a drop for so many more changes.
+	droppedLasts = 32
 )
 
 // ErrTooManyCursors refuses a new one.
@@ -84,13 +86,58 @@ func (cs Cursors) without(name string) Cursors {
 	return slices.DeleteFunc(slices.Clone(cs), func(c *seampb.Cursor) bool { return c.Name == name })
 }
 
-func (c *Copy) withCursors(cs Cursors) *seampb.SystemUpdate_Put {
+// WithCursorLog returns a copy whose changes to cursors are logged. That needs cluster version 5.
+func (c *Copy) WithCursorLog() *Copy {
 	next := *c
-	next.Cursors = cs
-	return next.withPins(c.Pins, c.Horizon)
+	next.CursorLog = cmp.Or(c.CursorLog, new(seampb.CursorLog))
+	return &next
 }
 
-// PutCursor returns the put that creates a cursor, or replaces the one of its name.
+// Ended returns the last cursor of a name that has none now, if the log still has it.
+func (c *Copy) Ended(name string) *seampb.Cursor { return Cursors(c.CursorLog.GetEnded()).Named(name) }
+
+// NextChange is the number that the log will give the next change, or 0 if there is no log.
+func (c *Copy) NextChange() int64 {
+	if c.CursorLog == nil {
+		return 0
+	}
+	return c.CursorLog.Last + 1
+}
+
+// logging returns a copy with some cursors, and with a change to one name in its log. ended is nil if that name has a cursor.
+func (c *Copy) logging(cs Cursors, name string, ended *seampb.Cursor) *Copy {
+	next := *c
+	next.Cursors = cs
+	if c.CursorLog == nil {
+		return &next
+	}
+	log := &seampb.CursorLog{Last: c.NextChange(), Ended: Cursors(c.CursorLog.Ended).without(name), Forgotten: c.CursorLog.Forgotten}
+	if ended != nil {
+		log.Ended = append(log.Ended, ended)
+	}
+	// A dropped cursor matters only while calls from before are on their way. A lapsed one stays until a live one needs its room.
+	for len(log.Ended) > 0 {
+		oldest := slices.IndexFunc(log.Ended, func(e *seampb.Cursor) bool { return !e.Lapsed })
+		if full := cs.Bytes()+log.SizeVT() > MaxCursorBytes; !full && (oldest < 0 || log.Last-log.Ended[oldest].Changed <= droppedLasts) {
+			break
+		}
+		oldest = max(oldest, 0)
+		log.Forgotten = max(log.Forgotten, log.Ended[oldest].Changed)
+		log.Ended = slices.Delete(log.Ended, oldest, oldest+1)
+	}
+	next.CursorLog = log
+	return &next
+}
+
+func (c *Copy) ending(cursor *seampb.Cursor, lapsed bool) *Copy {
+	ended := &seampb.Cursor{Name: cursor.Name, Changed: c.NextChange()}
+	if lapsed {
+		ended.Lapsed, ended.Start, ended.End, ended.By, ended.Timestamp, ended.Made = true, cursor.Start, cursor.End, cursor.By, cursor.Timestamp, cursor.Made
+	}
+	return c.logging(c.Cursors.without(cursor.Name), cursor.Name, ended)
+}
+
+// PutCursor returns the put that creates a cursor, or replaces the one of its name. If that is logged, its Changed is NextChange.
 func (c *Copy) PutCursor(cursor *seampb.Cursor) (*seampb.SystemUpdate_Put, error) {
 	old, all := c.Cursors.Named(cursor.Name), append(c.Cursors.without(cursor.Name), cursor)
 	switch movesOn := old != nil && old.Span().Covers(cursor.Span()) && old.Timestamp <= cursor.Timestamp; {
@@ -100,10 +147,20 @@ func (c *Copy) PutCursor(cursor *seampb.Cursor) (*seampb.SystemUpdate_Put, error
 		return nil, ErrTooManyCursors
 	}
 	slices.SortStableFunc(all, func(a, b *seampb.Cursor) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-	return c.withCursors(all), nil
+	next := *c
+	next.Cursors = all
+	if cursor.Changed != old.GetChanged() {
+		next = *c.logging(all, cursor.Name, nil)
+	}
+	return next.withPins(c.Pins, c.Horizon), nil
 }
 
-// DropCursor returns the put that ends a cursor.
+// DropCursor returns the put that ends a cursor, or frees the name of a lapsed one.
 func (c *Copy) DropCursor(name string) *seampb.SystemUpdate_Put {
-	return c.withCursors(c.Cursors.without(name))
+	return c.ending(&seampb.Cursor{Name: name}, false).withPins(c.Pins, c.Horizon)
+}
+
+// LapseCursor returns the put that ends a cursor against its reader's will.
+func (c *Copy) LapseCursor(cursor *seampb.Cursor) *seampb.SystemUpdate_Put {
+	return c.ending(cursor, true).withPins(c.Pins, c.Horizon)
 }

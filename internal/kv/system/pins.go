@@ -52,7 +52,7 @@ func (c *Copy) Spares(at int64, fresh bool) bool {
 }
 
 func (c *Copy) withPins(pins []*seampb.Pin, horizon int64) *seampb.SystemUpdate_Put {
-	return c.Records.Replace(PinsKey, wire.Encode(&seampb.Pins{Pins: pins, Horizon: horizon, Cursors: c.Cursors}))
+	return c.Records.Replace(PinsKey, wire.Encode(&seampb.Pins{Pins: pins, Horizon: horizon, Cursors: c.Cursors, CursorLog: c.CursorLog}))
 }
 
 // Pin returns nil if no pin has the name.
@@ -90,8 +90,12 @@ func (c *Copy) DropPin(name string) (*seampb.SystemUpdate_Put, error) {
 // expired returns a time that is at least so long ago.
 func (c *Copy) Upkeep(horizon int64, expired func(time.Duration) int64) *seampb.SystemUpdate {
 	left := slices.DeleteFunc(slices.Clone(c.Pins), func(p *seampb.Pin) bool { return expired(time.Duration(p.Expires-p.Created)) >= p.Created })
-	next := *c
-	next.Cursors = slices.DeleteFunc(slices.Clone(c.Cursors), func(cursor *seampb.Cursor) bool { return expired(time.Duration(cursor.Ttl)) >= cursor.Timestamp })
+	next := c
+	for _, cursor := range c.Cursors {
+		if expired(time.Duration(cursor.Ttl)) >= cursor.Timestamp {
+			next = next.ending(cursor, true)
+		}
+	}
 	if len(left) == len(c.Pins) && len(next.Cursors) == len(c.Cursors) && horizon <= c.Horizon {
 		return nil
 	}

@@ -83,13 +83,15 @@ func (s *Service) Do(ctx context.Context, req *seampb.CursorRequest) (*seampb.Cu
 		return nil, status.Errorf(codes.Unavailable, "the node is in cluster %s, not %.64s", own, req.Cluster)
 	}
 	own, _ := s.paces.LoadOrStore(grant.Name, &pace{rate.NewLimiter(changesPerSecond, changesAtOnce), rate.NewLimiter(rate.Every(createEvery), createsAtOnce)})
-	c, asked := call{s, own.(*pace), st, grant}, req.Cursor
+	c, asked := call{s, own.(*pace), st, grant, req.AsOf}, req.Cursor
 	if req.Kind == seampb.CursorRequest_LIST {
 		all, err := s.cfg.System.Read(ctx, system.PinsKey)
 		if err != nil {
 			return nil, err
 		}
-		return &seampb.CursorResponse{Cursors: slices.DeleteFunc(all.Cursors, func(cursor *seampb.Cursor) bool { return c.mayRead(cursor) != nil })}, nil
+		return &seampb.CursorResponse{
+			Cursors: slices.DeleteFunc(all.Cursors, func(cursor *seampb.Cursor) bool { return c.mayRead(cursor) != nil }), AsOf: s.logged(all).NextChange(),
+		}, nil
 	}
 	do := map[seampb.CursorRequest_Kind]func(context.Context, *seampb.Cursor) (*seampb.Cursor, error){
 		seampb.CursorRequest_GET: c.get, seampb.CursorRequest_CREATE: c.create, seampb.CursorRequest_ADVANCE: c.advance, seampb.CursorRequest_DROP: c.drop,
@@ -114,7 +116,19 @@ type call struct {
 	*pace
 	store systemapi.Store
 	grant *certs.Grant
+	asOf  int64
 }
+
+// logged returns the copy by which to change cursors at the cluster's version.
+func (s *Service) logged(c *system.Copy) *system.Copy {
+	if s.cfg.Version() < version.Five {
+		return c
+	}
+	return c.WithCursorLog()
+}
+
+// since reports whether a change was made after the call began. An attempt that arrives late must not undo that.
+func (c call) since(change int64) bool { return c.asOf != 0 && change >= c.asOf }
 
 var errNoCursor = status.Error(codes.NotFound, "it may have been dropped, have expired, or have kept too much history")
 
@@ -144,17 +158,29 @@ func (c call) get(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor, er
 	return cursor, c.mayRead(cursor)
 }
 
-// change makes a cursor what next says, given what it is. Either may be nil. next is called until they are equal.
-func (c call) change(ctx context.Context, name string, next func(old *seampb.Cursor, all system.Cursors) (*seampb.Cursor, error)) (cursor *seampb.Cursor, _ error) {
+// update is System.Update at the caller's pace.
+func (c call) update(ctx context.Context, puts systemapi.Puts) error {
 	if c.changes.Wait(ctx) != nil {
-		return nil, status.Error(codes.Unavailable, "cursors are being changed too often; advance each only every few seconds")
+		return status.Error(codes.Unavailable, "cursors are being changed too often; advance each only every few seconds")
 	}
-	err := c.cfg.System.Update(ctx, func(now *system.Copy) (_ []*seampb.SystemUpdate_Put, err error) {
+	return c.cfg.System.Update(ctx, func(now *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		now = c.logged(now)
+		if c.asOf != 0 && now.CursorLog == nil {
+			return nil, status.Error(codes.Unavailable, "as_of needs cluster version 5")
+		} else if c.asOf < 0 || c.asOf > now.NextChange() {
+			return nil, status.Error(codes.InvalidArgument, "as_of is not from a list of this cluster's cursors")
+		}
+		return puts(now)
+	})
+}
+
+// change makes a cursor what next says, given what it is, which may be nil. next is called until they are equal.
+func (c call) change(ctx context.Context, name string, next func(old *seampb.Cursor, now *system.Copy) (*seampb.Cursor, error)) (cursor *seampb.Cursor, _ error) {
+	err := c.update(ctx, func(now *system.Copy) (_ []*seampb.SystemUpdate_Put, err error) {
 		old := now.Cursors.Named(name)
-		if cursor, err = next(old, now.Cursors); err != nil || cursor.EqualVT(old) {
+		cursor, err = next(old, now)
+		if err != nil || cursor.EqualVT(old) {
 			return nil, err
-		} else if cursor == nil {
-			return []*seampb.SystemUpdate_Put{now.DropCursor(name)}, nil
 		}
 		put, err := now.PutCursor(cursor)
 		if errors.Is(err, system.ErrCollected) { // the call was held up
@@ -181,10 +207,14 @@ func (c call) create(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor,
 		return nil, err
 	}
 	mayCreate := sync.OnceValue(func() bool { return c.grant.Role == certs.Admin || c.creates.Allow() })
-	cursor, err := c.change(ctx, asked.Name, func(old *seampb.Cursor, all system.Cursors) (*seampb.Cursor, error) {
+	cursor, err := c.change(ctx, asked.Name, func(old *seampb.Cursor, now *system.Copy) (*seampb.Cursor, error) {
 		if old == nil {
+			if err := c.mayBeginAnew(asked.Name, now); err != nil {
+				return nil, err
+			}
 			made := &seampb.Cursor{Name: asked.Name, Start: asked.Start, End: asked.End, Timestamp: begins, Created: begins, Ttl: cmp.Or(asked.Ttl, int64(defaultTTL)), By: c.grant.Name}
-			own := slices.DeleteFunc(append(slices.Clone(all), made), func(other *seampb.Cursor) bool { return other.By != made.By })
+			made.Made, made.Changed = now.NextChange(), now.NextChange()
+			own := slices.DeleteFunc(append(slices.Clone(now.Cursors), made), func(other *seampb.Cursor) bool { return other.By != made.By })
 			if own.Bytes() > holderBytes && c.grant.Role != certs.Admin {
 				return nil, status.Errorf(codes.FailedPrecondition, "the cursors of %q would take more than %d KiB: drop some", made.By, holderBytes>>10)
 			} else if !mayCreate() {
@@ -197,7 +227,9 @@ func (c call) create(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor,
 			return nil, status.Error(codes.InvalidArgument, "it exists, and has other keys")
 		}
 		kept := old.CloneVT()
-		kept.Ttl = cmp.Or(asked.Ttl, old.Ttl)
+		if asked.Ttl != 0 && asked.Ttl != old.Ttl && !c.since(old.Changed) {
+			kept.Ttl, kept.Changed = asked.Ttl, now.NextChange()
+		}
 		return kept, nil
 	})
 	if err != nil || cursor.Timestamp != begins {
@@ -212,6 +244,20 @@ func (c call) create(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor,
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	return cursor, nil
+}
+
+// mayBeginAnew returns why a name that has no cursor may not get one.
+func (c call) mayBeginAnew(name string, now *system.Copy) error {
+	switch ended := now.Ended(name); {
+	case ended.GetLapsed():
+		return cmp.Or(c.mayChange(ended), status.Errorf(codes.NotFound,
+			"it has expired or kept too much history, so the changes after %d are gone: drop it, create it again, and begin with a new copy", ended.Timestamp))
+	case c.since(ended.GetChanged()):
+		return status.Error(codes.NotFound, "it has been dropped since this call began")
+	case c.since(now.CursorLog.GetForgotten()):
+		return status.Error(codes.NotFound, "so many have been dropped since this call began that it may be among them: repeat the call")
+	}
+	return nil
 }
 
 // begin returns a timestamp that follows every acknowledged write to a span, and that every later one follows.
@@ -238,7 +284,7 @@ func (c call) advance(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor
 		}
 	}
 	reached := false
-	return c.change(ctx, asked.Name, func(old *seampb.Cursor, _ system.Cursors) (*seampb.Cursor, error) {
+	return c.change(ctx, asked.Name, func(old *seampb.Cursor, _ *system.Copy) (*seampb.Cursor, error) {
 		if err := c.mayChange(old); err != nil {
 			return nil, err
 		} else if old.Timestamp > asked.Timestamp && !reached {
@@ -251,11 +297,20 @@ func (c call) advance(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor
 }
 
 func (c call) drop(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor, error) {
-	_, err := c.change(ctx, asked.Name, func(old *seampb.Cursor, _ system.Cursors) (*seampb.Cursor, error) {
-		if old == nil || old.Created != asked.Created {
-			return old, nil
+	return asked, c.update(ctx, func(now *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
+		old, ended := now.Cursors.Named(asked.Name), now.Ended(asked.Name)
+		if ended.GetLapsed() && c.asOf != 0 {
+			old = ended
 		}
-		return nil, c.mayChange(old)
+		switch {
+		case c.asOf == 0 && (old == nil || old.Created != asked.Created):
+			return nil, nil
+		case c.since(old.GetMade()), old == nil && c.since(max(ended.GetChanged(), now.CursorLog.GetForgotten())):
+			return nil, nil
+		}
+		if err := c.mayChange(old); err != nil {
+			return nil, err
+		}
+		return []*seampb.SystemUpdate_Put{now.DropCursor(asked.Name)}, nil
 	})
-	return asked, err
 }

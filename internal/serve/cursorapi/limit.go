@@ -81,7 +81,7 @@ func (s *Service) end(ctx context.Context, weighed *seampb.Cursor) bool {
 			return nil, nil
 		}
 		tried = true
-		return []*seampb.SystemUpdate_Put{now.DropCursor(weighed.Name)}, nil
+		return []*seampb.SystemUpdate_Put{s.logged(now).LapseCursor(weighed)}, nil
 	})
 	return err == nil && tried && gone
 }

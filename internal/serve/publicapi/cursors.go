@@ -23,7 +23,7 @@ func (s *service) CreateCursor(ctx context.Context, r *apipb.CreateCursorRequest
 	if p.err != nil {
 		return nil, p.err
 	}
-	return cursorOr(s.c.CreateCursor(ctx, r.Name, span.Start, span.End, time.Duration(r.TtlSeconds)*time.Second))
+	return cursorOr(client.CreateCursorAsOf(ctx, s.c, r.AsOf, r.Name, span.Start, span.End, time.Duration(r.TtlSeconds)*time.Second))
 }
 
 func (s *service) AdvanceCursor(ctx context.Context, r *apipb.AdvanceCursorRequest) (*apipb.Cursor, error) {
@@ -37,11 +37,11 @@ func (s *service) AdvanceCursor(ctx context.Context, r *apipb.AdvanceCursorReque
 }
 
 func (s *service) ListCursors(ctx context.Context, _ *apipb.ListCursorsRequest) (*apipb.ListCursorsResponse, error) {
-	list, err := s.c.Cursors(ctx)
+	list, asOf, err := client.CursorsAsOf(ctx, s.c)
 	if err != nil {
 		return nil, failureOf(err)
 	}
-	resp := new(apipb.ListCursorsResponse)
+	resp := &apipb.ListCursorsResponse{AsOf: asOf}
 	for _, c := range list {
 		resp.Cursors = append(resp.Cursors, cursorOf(c))
 	}
@@ -49,7 +49,7 @@ func (s *service) ListCursors(ctx context.Context, _ *apipb.ListCursorsRequest) 
 }
 
 func (s *service) DropCursor(ctx context.Context, r *apipb.DropCursorRequest) (*apipb.DropCursorResponse, error) {
-	if err := s.c.DropCursor(ctx, r.Name); err != nil {
+	if err := client.DropCursorAsOf(ctx, s.c, r.AsOf, r.Name); err != nil {
 		return nil, failureOf(err)
 	}
 	return new(apipb.DropCursorResponse), nil
