@@ -5,6 +5,8 @@ package clients
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,6 +46,16 @@ func (c cluster) seam(args ...string) {
 	must(c.t, err)
 }
 
+// refusingProxy returns the address of one that no package may use, whatever its environment says.
+func refusingProxy(t *testing.T) string {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		t.Errorf("a package asked the web proxy for %s", r.Host)
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.Listener.Addr().String()
+}
+
 // program returns a command for "node" or "python", which runs among that language's tests.
 func (c cluster) program(t *testing.T, endpoints []string, language string, args ...string) *exec.Cmd {
 	installed := os.Getenv("SEAM_PACKAGES")
@@ -54,7 +66,7 @@ func (c cluster) program(t *testing.T, endpoints []string, language string, args
 	t.Cleanup(cancel)
 	cmd := exec.CommandContext(ctx, map[string]string{"node": "node", "python": installed + "/venv/bin/python"}[language], args...)
 	cmd.Dir, cmd.WaitDelay = filepath.Join(installed, language), 10*time.Second
-	cmd.Env = append(os.Environ(), "no_proxy=127.0.0.1,127.0.0.2", "GRPC_VERBOSITY=NONE", "SEAM_ENDPOINTS="+strings.Join(endpoints, ","), "SEAM_CERTS="+c.certs, "SEAM="+localtest.Binary(t))
+	cmd.Env = append(os.Environ(), "no_proxy=", "no_grpc_proxy=", "grpc_proxy=http://"+refusingProxy(t), "GRPC_VERBOSITY=NONE", "SEAM_ENDPOINTS="+strings.Join(endpoints, ","), "SEAM_CERTS="+c.certs, "SEAM="+localtest.Binary(t))
 	return cmd
 }
 

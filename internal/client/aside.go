@@ -15,6 +15,9 @@ import (
 // asideAfter is how long a write may keep its room through failed attempts.
 const asideAfter = time.Second
 
+// roomLasts is less for a call that has little time, as a package's attempt has. That would otherwise never stand aside.
+func (k *call) roomLasts() time.Duration { return min(asideAfter, (k.deadline()-k.began)/4) }
+
 // A Room is a node's memory for the answer to one write or transaction. No attempt is made without it.
 type Room interface {
 	Entered() bool
@@ -54,7 +57,7 @@ func (k *call) mustStandAside() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := k.c.clock.mono()
-	waits := k.failures > 0 && k.last.GetCode() != seampb.Error_OVERLOADED && now-k.entered > asideAfter
+	waits := k.failures > 0 && k.last.GetCode() != seampb.Error_OVERLOADED && now-k.entered > k.roomLasts()
 	return !k.finished && k.expired(now) == nil && (waits || !k.room.Entered())
 }
 
@@ -66,7 +69,7 @@ func (k *call) standAside() {
 	k.room.Leave(inDoubt)
 	ctx, cancel := context.WithDeadline(k.ctx, k.c.clock.epoch.Add(k.deadline()+pastDeadline))
 	defer cancel()
-	k.c.reachAll(ctx, k.spans(), asideAfter-(k.c.clock.mono()-k.began))
+	k.c.reachAll(ctx, k.spans(), k.roomLasts()-(k.c.clock.mono()-k.began))
 	var err error
 	if k.expired(k.c.clock.mono()) == nil {
 		err = k.room.Enter()

@@ -107,4 +107,4 @@ class Batcher:
             failure = Failure.of(outcome.error)
             entry.settle(failure)
             if failure.passing:
-                self._nodes.leave(node)
+                self._nodes.leave(node, failure)

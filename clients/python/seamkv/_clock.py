@@ -24,10 +24,11 @@ class Clock:
         return self._offset + time.monotonic_ns() if age <= READING_LASTS and slept < SLEEP_NOTICED else None
 
     async def read(self, limit: float) -> int | Failure:
-        """Makes one attempt at a reading, which all who need one share."""
+        """Makes one attempt at a reading, which all who need one share, each for its own limit."""
         if self._asking is None or self._asking.done():
             self._asking = asyncio.create_task(self._ask(limit))
-        return await asyncio.shield(self._asking)
+        done, _ = await asyncio.wait([self._asking], timeout=limit)
+        return done.pop().result() if done else Failure("UNAVAILABLE", "no node has told the time")
 
     async def _ask(self, limit: float) -> int | Failure:
         answer = await self._nodes.call("Now", b"", limit)

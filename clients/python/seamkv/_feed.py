@@ -10,7 +10,7 @@ import grpc
 
 from . import _wire_pb2 as wire
 from ._errors import UnavailableError
-from ._nodes import Nodes, promise
+from ._nodes import Failure, Nodes, promise
 from ._results import Change, Changes, item_of, previous_of
 from ._retry import Call
 
@@ -33,21 +33,25 @@ class Feed:
     async def follow(self) -> AsyncGenerator[Changes, None]:
         while not self._nodes.closed:
             node, self._received = self._nodes.current, 0
-            stream = node.stream("Watch", self._request.SerializeToString())
-            try:
-                while (message := await self._next(stream)) is not None:
-                    if batch := self._take(wire.WatchResponse.FromString(message)):
-                        yield batch
-            finally:
-                stream.cancel()
-            if not self._nodes.closed:
+            self._nodes.heed_revocations()
+            connection = await node.connect(self._patience)
+            if isinstance(connection, Failure):
+                failure = connection
+            else:
+                watch = connection.channel.unary_stream("/seam.api.v1.Seam/Watch")
+                with connection.carrying(watch(self._request.SerializeToString())) as stream:
+                    while (response := await self._next(stream)) is not None:
+                        if batch := self._take(response):
+                            yield batch
                 failure = node.failure_of(stream)
-                self._nodes.leave(node)
+            if not self._nodes.closed:
+                self._nodes.leave(node, failure)
                 self._search = self._search or Call(self._nodes, max(self._timeout, OUTAGE))
                 await self._search.failed(failure)
 
-    async def _next(self, stream: grpc.Call) -> bytes | None:
+    async def _next(self, stream: grpc.Call) -> wire.WatchResponse | None:
         """Returns None if the stream has ended."""
+        self._nodes.heed_revocations()
         arrival, fulfil = promise()
         began, patience = time.monotonic(), self._patience
 
@@ -69,12 +73,14 @@ class Feed:
             message: bytes | None = await arrival
         finally:
             watchdog.cancel()
-        if message is not None:
-            # A stream's first response is quick, however slow the rounds after it are.
-            if self._search is None and time.monotonic() - began < patience / 4:
-                self._patience = max(patience / 2, LEAST_PATIENCE)
-            self._search = None
-        return message
+        if message is None:
+            return None
+        response = wire.WatchResponse.FromString(message)
+        # A stream's first response is quick, however slow the rounds after it are. So are all but the first of one round's.
+        if self._search is None and response.position and not self._received and time.monotonic() - began < patience / 4:
+            self._patience = max(patience / 2, LEAST_PATIENCE)
+        self._search = None
+        return response
 
     def _take(self, response: wire.WatchResponse) -> Changes | None:
         if response.checkpoint and not response.position:

@@ -8,27 +8,29 @@ import contextlib
 import math
 import os
 import random
-import ssl
 import time
-from collections.abc import Callable, Sequence
+import weakref
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 from typing import Any
 
 import grpc
 
 from . import _wire_pb2 as wire
+from ._certificates import Certificates, Identity
 from ._errors import invalid
 from ._results import total_of
 
-# A node that gave no answer is passed over for so many seconds.
+# A node that gave no answer is passed over for so many seconds. A connection over which a node says that it cannot serve lasts as long.
 SHUN = 3.0
 # A connection has this long to answer before it is replaced, and each that fails to has twice the time of the last.
 LEAST_GRACE, MOST_GRACE = 0.4, 6.4
 
 CHANNEL_OPTIONS = [
     ("grpc.enable_retries", 0),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.dns_min_time_between_resolutions_ms", 500),
     ("grpc.service_config_disable_resolution", 1),
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.initial_reconnect_backoff_ms", 100),
@@ -75,34 +77,92 @@ def promise() -> tuple["asyncio.Future[Any]", Callable[[Any], None]]:
     return future, fulfil
 
 
-class Node:
-    def __init__(self, address: str, certificates: list[bytes] | None) -> None:
-        self.address, self._certificates = address, certificates
-        self.silent_at, self._opened_at, self._grace = -math.inf, math.inf, LEAST_GRACE
+class Connection:
+    """A channel and the calls on it. Once it is retired, it closes as the last of them ends."""
 
-    @cached_property
-    def _channel(self) -> grpc.Channel:
-        """It is opened by the first call, so that a server may make its client before it forks its workers."""
-        self._opened_at = time.monotonic()
-        if self._certificates is None:
-            return grpc.insecure_channel(self.address, CHANNEL_OPTIONS)
-        return grpc.secure_channel(self.address, grpc.ssl_channel_credentials(*self._certificates), CHANNEL_OPTIONS)
+    def __init__(self, channel: grpc.Channel) -> None:
+        self.channel, self.opened_at = channel, time.monotonic()
+        self._calls, self._retired = 0, False
 
-    async def call(self, method: str, request: bytes, limit: float) -> bytes | Failure:
-        done, fulfil = promise()
-        call = self._channel.unary_unary(f"/seam.api.v1.Seam/{method}").future(request, timeout=limit)
-        call.add_done_callback(lambda _: fulfil(None))
+    @contextlib.contextmanager
+    def carrying(self, call: grpc.Call) -> Iterator[grpc.Call]:
+        self._calls += 1
         try:
-            await done
+            yield call
         finally:
             call.cancel()
+            self._calls -= 1
+            if self._retired:
+                self.retire()
+
+    def retire(self) -> None:
+        self._retired = True
+        if self._calls == 0:
+            self.channel.close()
+
+
+class Node:
+    def __init__(self, address: str, certificates: Certificates | None) -> None:
+        self.address, self._certificates = address, certificates
+        self.silent_at, self._grace = -math.inf, LEAST_GRACE
+        # The last silence took time. A refused connection is no reason to give the next longer.
+        self._timed_out = False
+        # It is opened by the first call, so that a server may make its client before it forks its workers.
+        self._connection: Connection | None = None
+        self._all: weakref.WeakSet[Connection] = weakref.WeakSet()
+        self._vetting: asyncio.Task[Failure | None] | None = None
+        # The certificates that have been seen at the address, and are not revoked. A load balancer may have several.
+        self._vetted: set[bytes] = set()
+
+    async def connect(self, limit: float) -> Connection | Failure:
+        if self._connection is not None:
+            return self._connection
+        if self._certificates is None:
+            return self._open(grpc.insecure_channel(self.address, CHANNEL_OPTIONS))
+        if not self._certificates.revoked:
+            return self._open_secure(*self._certificates.files)
+        if self._vetting is None or self._vetting.done():
+            self._vetting = asyncio.create_task(self._vet(self._certificates, max(limit, self._grace)))
+        vetting = self._vetting
+        await asyncio.wait([vetting], timeout=limit)
+        failure = vetting.result() if vetting.done() and not vetting.cancelled() else None
+        if self._connection is not None:
+            return self._connection
+        self.silent_at = time.monotonic()
+        return failure or Failure("UNAVAILABLE", f"{self.address}: there is no connection yet")
+
+    async def _vet(self, certificates: Certificates, limit: float) -> Failure | None:
+        """Opens a channel that trusts only vetted certificates, in place of their authority."""
+        try:
+            certificate = await asyncio.wait_for(certificates.vet(self.address), limit)
+        except (OSError, asyncio.TimeoutError) as error:
+            return Failure("UNAVAILABLE", f"{self.address}: {error!r}")
+        self._vetted.add(certificate)
+        self._open_secure(b"".join(self._vetted), *certificates.files[1:])
+        return None
+
+    def _open_secure(self, *files: bytes) -> Connection:
+        return self._open(grpc.secure_channel(self.address, grpc.ssl_channel_credentials(*files), CHANNEL_OPTIONS))
+
+    def _open(self, channel: grpc.Channel) -> Connection:
+        self._connection = Connection(channel)
+        self._all.add(self._connection)
+        return self._connection
+
+    async def call(self, method: str, request: bytes, limit: float) -> bytes | Failure:
+        ends = time.monotonic() + limit
+        connection = await self.connect(limit)
+        if isinstance(connection, Failure):
+            return connection
+        done, fulfil = promise()
+        send = connection.channel.unary_unary(f"/seam.api.v1.Seam/{method}")
+        with connection.carrying(send.future(request, timeout=ends - time.monotonic())) as call:
+            call.add_done_callback(lambda _: fulfil(None))
+            await done
         if call.code() != grpc.StatusCode.OK:
             return self.failure_of(call)
         self._grace = LEAST_GRACE
         return call.result()
-
-    def stream(self, method: str, request: bytes) -> grpc.Call:
-        return self._channel.unary_stream(f"/seam.api.v1.Seam/{method}")(request)
 
     def failure_of(self, call: grpc.Call) -> Failure:
         """Only a node can say that a write has not applied. Any other failure may be from a proxy, or from gRPC."""
@@ -112,28 +172,38 @@ class Node:
                 return Failure.of(wire.Error.FromString(detail.value))
         if call.code() == grpc.StatusCode.INVALID_ARGUMENT:
             return Failure("INVALID", call.details())
-        self.silent_at = time.monotonic()
+        self.silent_at, self._timed_out = time.monotonic(), call.code() != grpc.StatusCode.UNAVAILABLE
         return Failure("OUTCOME_UNKNOWN", f"{self.address}: {call.code().name}: {call.details()}")
 
-    def reconnect(self) -> None:
-        """Replaces a connection that has fallen silent, since a load balancer would keep it with a frozen node."""
-        if self.silent_at - self._opened_at > self._grace:
-            self._grace = min(2 * self._grace, MOST_GRACE)
-            self.close()
+    def reconnect(self, failure: Failure) -> None:
+        """Replaces a connection that has failed a call. Its name may have moved, a firewall forgotten it, or a balancer kept a bad node."""
+        if self._connection is None or failure.reason == "OVERLOADED":
+            return
+        age, silence = time.monotonic() - self._connection.opened_at, self.silent_at - self._connection.opened_at
+        if silence > self._grace or age > max(self._grace, SHUN):
+            self._grace = min(2 * self._grace, MOST_GRACE) if self._timed_out else self._grace
+            self._connection.retire()
+            self._connection = None
 
     def close(self) -> None:
-        if channel := vars(self).pop("_channel", None):
-            self._opened_at = math.inf
-            channel.close()
+        """Ends the connections, and their calls."""
+        if self._vetting is not None and not self._vetting.get_loop().is_closed():
+            self._vetting.cancel()
+        for connection in list(self._all):
+            connection.channel.close()
+        self._connection, self._vetted = None, set()
 
 
 class Nodes:
+    # The process that has used gRPC, whose state is shared by all its clients.
+    _pid: int | None = None
+
     def __init__(self, endpoints: Sequence[str], certs: Path | None) -> None:
-        certificates = None if certs is None else _load_certificates(certs)
-        self._all = [Node(address, certificates) for address in endpoints]
+        self._certificates = None if certs is None else Certificates(certs)
+        self._revoked: frozenset[Identity] = self._certificates.revoked if self._certificates else frozenset()
+        self._all = [Node(address, self._certificates) for address in endpoints]
         self.current = random.SystemRandom().choice(self._all)
         self.closed = False
-        self._pid: int | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
 
     def enter(self) -> None:
@@ -141,44 +211,42 @@ class Nodes:
         loop = asyncio.get_running_loop()
         if loop is self._loop:
             return
-        if self._pid not in (None, os.getpid()):
-            raise invalid("the client was used before this process was forked: make a new one")
+        if Nodes._pid not in (None, os.getpid()):
+            raise invalid('a client was used before this process was forked, so none can work here: fork first, or use "spawn"')
         if self._loop is not None and self._loop.is_running():
             raise invalid("an AsyncClient belongs to one event loop at a time: give each its own, or share a Client")
-        self._pid, self._loop = os.getpid(), loop
+        Nodes._pid, self._loop = os.getpid(), loop
+
+    def heed_revocations(self) -> None:
+        """Ends every connection once the list has grown, so that each node is judged again."""
+        if self._certificates is not None:
+            self._certificates.refresh()
+            if len(self._certificates.revoked) > len(self._revoked):
+                self._revoked = self._certificates.revoked
+                for node in self._all:
+                    node.close()
 
     async def call(self, method: str, request: bytes, limit: float) -> bytes | Failure:
         """Makes one attempt, which a live node answers within the limit even if it has not finished."""
         if self.closed:
             return Failure("UNAVAILABLE", "the client is closed")
+        self.heed_revocations()
         node = self.current
         answer = await node.call(method, request, limit)
         if isinstance(answer, Failure) and answer.passing:
-            self.leave(node)
+            self.leave(node, answer)
         return answer
 
-    def leave(self, node: Node) -> None:
+    def leave(self, node: Node, failure: Failure) -> None:
         """Moves on from a node, unless another call already has. It may be the one that is cut off."""
-        if len(self._all) == 1:
-            node.reconnect()
-        elif node is self.current:
+        node.reconnect(failure)
+        if node is self.current and len(self._all) > 1:
             after = self._all.index(node) + 1
             others = (self._all[after:] + self._all[:after])[:-1]
             self.current = next((other for other in others if time.monotonic() - other.silent_at > SHUN), others[0])
 
     def close(self) -> None:
         self.closed = True
-        if self._pid == os.getpid():
+        if Nodes._pid == os.getpid():
             for node in self._all:
                 node.close()
-
-
-def _load_certificates(folder: Path) -> list[bytes]:
-    role = next((name for name in ("client", "admin") if (folder / f"{name}.key").exists()), "client")
-    ca, key, certificate = folder / "ca.crt", folder / f"{role}.key", folder / f"{role}.crt"
-    try:
-        contents = [ca.read_bytes(), key.read_bytes(), certificate.read_bytes()]
-        ssl.create_default_context(cafile=ca).load_cert_chain(certificate, key)  # gRPC would only fail to connect
-    except OSError as error:
-        raise invalid(f"cannot load the certificates in {folder}: {error}") from None
-    return contents

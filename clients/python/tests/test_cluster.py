@@ -5,11 +5,13 @@ import os
 import pickle
 import subprocess
 import sys
+import time
 import unittest
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
+from pathlib import Path
 from typing import Any
 
 from connect import connect
@@ -309,6 +311,28 @@ class Cluster(unittest.TestCase):
         with self.fails(UnavailableError, "UNAVAILABLE"):
             self.connect(certs=folder, timeout=0.5).put("a", "b")
 
+    def test_a_revoked_node_is_not_trusted(self) -> None:
+        name, authority = str(uuid.uuid4()), Path(os.environ["SEAM_CERTS"])
+        command("certs", "issue", name, "--dir", str(authority))
+        command("certs", "issue", name + "-other", "--dir", str(authority))
+        listed = authority / name / "revoked.crt"
+        other, ca, node = ((authority / file).read_text() for file in (name + "-other/client.crt", "ca.crt", "node.crt"))
+        listed.write_text("# a remark\r\n" + other + ca)
+        seam = self.connect(certs=listed.parent)
+        seam.put(self.prefix, "1")
+        next(seam.watch(prefix=self.prefix))
+        listed.write_text(other + node)
+        said, deadline = "", time.monotonic() + 60
+        while "revoked" not in said:
+            self.assertLess(time.monotonic(), deadline, said)
+            try:
+                seam.get(self.prefix, timeout=0.5)
+            except UnavailableError as error:
+                said = error.message
+        for damaged in "", node[:-40]:
+            listed.write_text(damaged)
+            self.assertRaisesRegex(InvalidError, "revoked.crt", self.connect, certs=listed.parent)
+
     def test_an_async_client_outlives_a_loop_but_refuses_a_second_at_once(self) -> None:
         seam = connect(AsyncClient)
 
@@ -331,3 +355,16 @@ seam.add({self.prefix!r}, 1)
 child and os.wait()"""
         subprocess.run([sys.executable, "-c", program], check=True)
         self.assertEqual(self.values(self.prefix), ["2"])
+
+    def test_every_client_is_refused_in_a_child_whose_parent_has_used_one(self) -> None:
+        program = """
+import os, seamkv, connect
+connect.connect(seamkv.Client).now()
+if not os.fork():
+    try:
+        connect.connect(seamkv.Client).now()
+    except seamkv.InvalidError as error:
+        print(error, flush=True)
+    os._exit(0)
+os.wait()"""
+        self.assertIn("spawn", subprocess.check_output([sys.executable, "-c", program], text=True, timeout=120))

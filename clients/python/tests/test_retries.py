@@ -4,21 +4,25 @@ import asyncio
 import copy
 import pickle
 import threading
+import time
 import unittest
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from functools import partial
+from types import SimpleNamespace
 
 import grpc
 
 from seamkv import AsyncClient, Client, DeclinedError, InvalidError, Is, OutcomeUnknownError, Transaction, UnavailableError
 from seamkv import _wire_pb2 as wire
+from seamkv._clock import Clock
 
 # The nodes' clock, which is years from this machine's.
 NOW = 1_500_000_000_000_000_000
 
 # An answer to a transaction ("commit", "replay" or a reason), or what befalls its whole call ("break" or "hang").
+# A step after "first:" is only for each node's first connection, and any other commits.
 Step = str | int
 
 # The changes and the checkpoint of each response, by where a feed begins. The first feed then breaks, and the others fall silent.
@@ -26,6 +30,8 @@ FEEDS = {
     "": [("", 1), ("abc", 0)],
     "1@c": [("", 1), ("a", 2), ("b", 0)],
     "2@c": [("", 2), ("bcd", 0), ("e", 3)],
+    # A dash is a round that takes long.
+    "5@c": [("", 5), ("-a", 0), ("b", 0), ("-c", 6)],
 }
 
 
@@ -35,6 +41,7 @@ class Fake:
         self.steps = list(steps)
         self.batches: list[tuple[int, list[wire.Transaction]]] = []
         self.readings = 0
+        self.first_peers: dict[int, str] = {}
         # The as_of of the calls on cursors.
         self.moments: set[int] = set()
         self.endpoints = [self.serve(test, node) for node in range(2)]
@@ -65,6 +72,8 @@ class Fake:
         transactions = list(wire.BatchCommitRequest.FromString(request).transactions)
         self.batches.append((node, transactions))
         step = self.steps.pop(0) if len(self.steps) > 1 else self.steps[0]
+        if str(step).startswith("first:"):
+            step = step.removeprefix("first:") if self.first_peers.setdefault(node, context.peer()) == context.peer() else "commit"
         if step == "hang":
             hang(context)
         if step in ("hang", "break"):
@@ -87,6 +96,9 @@ class Fake:
     def watch(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
         position = wire.WatchRequest.FromString(request).position
         for keys, checkpoint in FEEDS.get(position, []):
+            if keys.startswith("-"):
+                keys = keys[1:]
+                time.sleep(1.2)
             changes, reached = [{"item": {"key": key}} for key in keys], f"{checkpoint}@c" if checkpoint else ""
             yield wire.WatchResponse(changes=changes, checkpoint=checkpoint, position=reached).SerializeToString()
         if position:
@@ -178,6 +190,34 @@ class Retries(unittest.TestCase):
             if batch.checkpoint == 3:
                 break
         self.assertEqual(seen, "abcde")
+
+    def test_a_feed_gets_through_slow_rounds_of_one_timestamp(self) -> None:
+        next(batch for batch in Fake(self).seam.watch(position="5@c") if batch.checkpoint == 6)
+
+    def test_a_connection_that_keeps_failing_is_replaced(self) -> None:
+        for step, count in ("first:hang", 2), ("first:UNAVAILABLE", 1):
+            with Client(Fake(self, step).endpoints[:count], insecure=True, timeout=60) as seam:
+                seam.transfer("a", "b", 1)
+
+    def test_a_replaced_connection_finishes_its_calls(self) -> None:
+        async def replace() -> None:
+            async with AsyncClient(Fake(self, "hang").endpoints[:1], insecure=True) as seam:
+                slow = asyncio.create_task(seam._nodes.call("BatchCommit", b"", 600))
+                with self.assertRaises(OutcomeUnknownError):
+                    await seam.transfer("a", "b", 1, request_id="1", request_date=NOW, timeout=1.5)
+                self.assertFalse(slow.done())
+
+        asyncio.run(replace())
+
+    def test_a_write_waits_for_anothers_reading_of_the_clock_only_for_its_own_time(self) -> None:
+        async def read() -> None:
+            clock = Clock(SimpleNamespace(call=lambda *_: asyncio.Future()))
+            first = asyncio.create_task(clock.read(600))
+            await asyncio.sleep(0)
+            self.assertEqual((await asyncio.wait_for(clock.read(0.01), 60)).reason, "UNAVAILABLE")
+            self.assertFalse(first.done())
+
+        asyncio.run(read())
 
     def test_closing_ends_the_calls_and_the_feeds(self) -> None:
         seam = Fake(self, "hang").seam

@@ -88,8 +88,9 @@ export class Batcher {
     const outcomes = fromBinary(wire.BatchCommitResponseSchema, answer).outcomes.map(
       ({ committed, error }) => committed ?? (error && Failure.of(error)),
     );
-    if (outcomes.some((outcome) => outcome instanceof Failure && outcome.passing)) {
-      this.nodes.leave(node);
+    const failure = outcomes.find((outcome): outcome is Failure => outcome instanceof Failure && outcome.passing);
+    if (failure) {
+      this.nodes.leave(node, failure);
     }
     return outcomes;
   }

@@ -1,12 +1,14 @@
-import { existsSync, readFileSync } from "node:fs";
 import { isIP, type Socket } from "node:net";
-import { join } from "node:path";
-import { connect, createSecureContext, type SecureContext } from "node:tls";
+import { connect, type TLSSocket } from "node:tls";
 import * as grpc from "@grpc/grpc-js";
-import { invalid } from "./errors";
+import type { Certificates } from "./certificates";
 
 const options: grpc.ChannelOptions = {
   "grpc.enable_retries": 0,
+  "grpc.enable_http_proxy": 0,
+  "grpc.dns_min_time_between_resolutions_ms": 500,
+  // The default allows only 64 KiB for each round trip, and never grows.
+  "grpc-node.flow_control_window": 16 << 20,
   "grpc.service_config_disable_resolution": 1,
   "grpc.use_local_subchannel_pool": 1,
   "grpc.initial_reconnect_backoff_ms": 100,
@@ -15,21 +17,12 @@ const options: grpc.ChannelOptions = {
   "grpc.max_receive_message_length": -1,
 };
 
-export function loadCertificates(dir: string): SecureContext {
-  const role = ["client", "admin"].find((name) => existsSync(join(dir, `${name}.key`))) ?? "client";
-  const read = (name: string): Buffer => readFileSync(join(dir, name));
-  try {
-    return createSecureContext({ ca: read("ca.crt"), key: read(`${role}.key`), cert: read(`${role}.crt`) });
-  } catch (error) {
-    throw invalid(`cannot load the certificates in ${dir}: ${(error as Error).message}`);
-  }
-}
-
 /** A gRPC channel whose sockets end with it. gRPC alone never gives up a handshake, so a frozen node would keep the program running. */
 export class Channel extends grpc.Client {
+  readonly openedAt = performance.now();
   readonly #handshakes: Handshakes;
 
-  constructor(address: string, tls: SecureContext | undefined) {
+  constructor(address: string, tls: Certificates | undefined) {
     const handshakes = new Handshakes(address.replace(/:\d+$|[[\]]/g, ""), tls);
     super(address, handshakes, options);
     this.#handshakes = handshakes;
@@ -50,7 +43,7 @@ class Handshakes extends grpc.ChannelCredentials {
 
   constructor(
     readonly host: string,
-    readonly tls: SecureContext | undefined,
+    readonly tls: Certificates | undefined,
   ) {
     super();
   }
@@ -76,12 +69,15 @@ class Handshakes extends grpc.ChannelCredentials {
     const { host, tls } = this;
     const servername = isIP(host) ? undefined : host;
     const socket = tls
-      ? connect({ socket: plain, secureContext: tls, host, servername, ALPNProtocols: ["h2"], rejectUnauthorized: true })
+      ? connect({ socket: plain, secureContext: tls.context, host, servername, ALPNProtocols: ["h2"], rejectUnauthorized: true })
       : plain;
     this.sockets.add(socket.unref().once("close", () => this.sockets.delete(socket)));
     return new Promise((resolve, reject) => {
       if (tls) {
-        socket.on("error", reject).once("secureConnect", () => resolve({ socket, secure: true }));
+        socket.on("error", reject).once("secureConnect", () => {
+          const revoked = tls.vet((socket as TLSSocket).getPeerCertificate(true));
+          return revoked ? socket.destroy(revoked) : resolve({ socket, secure: true });
+        });
       } else {
         resolve({ socket, secure: false });
       }

@@ -24,7 +24,7 @@ export class Clock {
     return age <= READING_LASTS_MS && slept < SLEEP_NOTICED_MS ? this.#reading.timestamp + BigInt(Math.floor(age * 1e6)) : undefined;
   }
 
-  /** Makes one attempt at a reading, which all who need one share. */
+  /** Makes one attempt at a reading, which all who need one share, each for its own limit. */
   read(limitMs: number): Promise<bigint | Failure> {
     this.#asking ??= this.nodes.call("Now", new Uint8Array(), limitMs).then((answer) => {
       this.#asking = undefined;
@@ -35,6 +35,9 @@ export class Clock {
       this.#reading = { timestamp, wall: Date.now(), mono: performance.now() };
       return timestamp;
     });
-    return this.#asking;
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => resolve(new Failure("UNAVAILABLE", "no node has told the time")), Math.ceil(limitMs));
+      this.#asking?.then(resolve, reject).finally(() => clearTimeout(timer));
+    });
   }
 }

@@ -76,11 +76,12 @@ export class Feed {
 
   async *follow(): AsyncGenerator<Changes, void> {
     while (!this.nodes.closed) {
+      this.nodes.heedRevocations();
       const node = this.nodes.current;
       const stream = node.stream("Watch", encode(wire.WatchRequestSchema, this.#request));
       const failure = yield* this.#read(node, stream);
       if (failure !== undefined) {
-        this.nodes.leave(node);
+        this.nodes.leave(node, failure);
         this.#search ??= new Call(this.nodes, Math.max(this.timeoutMs, OUTAGE_MS));
         await this.#search.failed(failure);
       }
@@ -91,11 +92,11 @@ export class Feed {
     const messages: AsyncIterator<Uint8Array> = stream[Symbol.asyncIterator]();
     try {
       for (let received = 0; !this.nodes.closed;) {
-        const next = await this.#next(node, stream, messages);
+        const next = await this.#next(node, stream, messages, received);
         if (next instanceof Failure) {
           return this.nodes.closed ? undefined : next;
         }
-        const { changes, checkpoint, position } = fromBinary(wire.WatchResponseSchema, next);
+        const { changes, checkpoint, position } = next;
         if (checkpoint !== 0n && position === "") {
           throw new UnavailableError("REFUSED", "the node's release is older than this package, and gives a feed no position");
         }
@@ -118,7 +119,8 @@ export class Feed {
     }
   }
 
-  async #next(node: Node, stream: Stream, messages: AsyncIterator<Uint8Array>): Promise<Uint8Array | Failure> {
+  async #next(node: Node, stream: Stream, messages: AsyncIterator<Uint8Array>, received: number): Promise<wire.WatchResponse | Failure> {
+    this.nodes.heedRevocations();
     const [began, patience] = [performance.now(), this.#patienceMs];
     const giveUp = (): void => {
       this.#patienceMs = Math.min(2 * patience, MOST_PATIENCE_MS);
@@ -133,12 +135,13 @@ export class Feed {
     if (next.done) {
       return node.silence("the feed ended");
     }
-    // A stream's first response is quick, however slow the rounds after it are.
-    if (this.#search === undefined && performance.now() - began < patience / 4) {
+    const response = fromBinary(wire.WatchResponseSchema, next.value);
+    // A stream's first response is quick, however slow the rounds after it are. So are all but the first of one round's.
+    if (this.#search === undefined && response.position !== "" && received === 0 && performance.now() - began < patience / 4) {
       this.#patienceMs = Math.max(patience / 2, LEAST_PATIENCE_MS);
     }
     this.#search = undefined;
-    return next.value;
+    return response;
   }
 }
 

@@ -1,13 +1,13 @@
 // The connections, and single attempts at calls. All calls go to one node until that fails one.
 
-import type { SecureContext } from "node:tls";
 import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
-import { Channel, loadCertificates } from "./channel";
+import { Certificates } from "./certificates";
+import { Channel } from "./channel";
 import type { Reason } from "./errors";
 import * as wire from "./wire_pb";
 
-/** A node that gave no answer is passed over for this long. */
+/** A node that gave no answer is passed over for this long. A connection over which a node says that it cannot serve lasts as long. */
 const SHUN_MS = 3000;
 /** A connection has this long to answer before it is replaced, and each that fails to has twice the time of the last. */
 const [LEAST_GRACE_MS, MOST_GRACE_MS] = [400, 6400];
@@ -36,39 +36,66 @@ export function encode<D extends DescMessage>(schema: D, message: MessageInitSha
 }
 
 export class Node {
-  #channel: Channel;
-  #openedAt = performance.now();
+  /** It takes the new calls. */
+  #channel: Channel | undefined;
+  /** Each channel's calls. One that has been replaced closes as the last of them ends. */
+  readonly #calls = new Map<Channel, Set<grpc.ClientUnaryCall>>();
   #graceMs = LEAST_GRACE_MS;
+  /** The last silence took time. A refused connection is no reason to give the next longer. */
+  #timedOut = false;
   silentAt = -Infinity;
 
   constructor(
     readonly address: string,
-    readonly tls: SecureContext | undefined,
-  ) {
-    this.#channel = new Channel(address, tls);
-  }
+    readonly tls: Certificates | undefined,
+  ) {}
 
-  /** Replaces a connection that has fallen silent, since a load balancer would keep it with a frozen node. */
-  reconnect(): void {
-    if (this.silentAt - this.#openedAt > this.#graceMs) {
-      this.#channel.close();
-      this.#channel = new Channel(this.address, this.tls);
-      [this.#openedAt, this.#graceMs] = [performance.now(), Math.min(2 * this.#graceMs, MOST_GRACE_MS)];
+  /** Replaces a connection that has failed a call. Its name may have moved, a firewall forgotten it, or a balancer kept a bad node. */
+  reconnect(failure: Failure): void {
+    const old = this.#channel;
+    if (old === undefined || failure.reason === "OVERLOADED") {
+      return;
+    }
+    if (this.silentAt - old.openedAt > this.#graceMs || performance.now() - old.openedAt > Math.max(this.#graceMs, SHUN_MS)) {
+      this.#graceMs = this.#timedOut ? Math.min(2 * this.#graceMs, MOST_GRACE_MS) : this.#graceMs;
+      this.#channel = undefined;
+      this.#closeIfUnused(old);
     }
   }
 
   call(method: string, request: Uint8Array, limitMs: number): Promise<Uint8Array | Failure> {
     return new Promise((resolve) => {
       const deadline = Date.now() + Math.ceil(limitMs);
-      this.#channel.makeUnaryRequest(path(method), asBuffer, asBuffer, request, { deadline }, (error, response) => {
-        this.#graceMs = error ? this.#graceMs : LEAST_GRACE_MS;
-        resolve(error ? this.failureOf(error) : (response as Buffer));
-      });
+      this.#carry((channel) =>
+        channel.makeUnaryRequest(path(method), asBuffer, asBuffer, request, { deadline }, (error, response) => {
+          this.#graceMs = error ? this.#graceMs : LEAST_GRACE_MS;
+          resolve(error ? this.failureOf(error) : (response as Buffer));
+        }),
+      );
     });
   }
 
   stream(method: string, request: Uint8Array): grpc.ClientReadableStream<Uint8Array> {
-    return this.#channel.makeServerStreamRequest(path(method), asBuffer, asBuffer, request);
+    return this.#carry((channel) => channel.makeServerStreamRequest<Uint8Array, Uint8Array>(path(method), asBuffer, asBuffer, request));
+  }
+
+  #carry<C extends grpc.ClientUnaryCall>(start: (channel: Channel) => C): C {
+    this.#channel ??= new Channel(this.address, this.tls);
+    const [channel, call] = [this.#channel, start(this.#channel)];
+    const calls = this.#calls.get(channel) ?? new Set();
+    this.#calls.set(channel, calls.add(call));
+    call.once("status", () => {
+      calls.delete(call);
+      this.#closeIfUnused(channel);
+    });
+    return call;
+  }
+
+  #closeIfUnused(channel: Channel): void {
+    if (channel !== this.#channel && this.#calls.get(channel)?.size === 0) {
+      this.#calls.delete(channel);
+      channel.close();
+    }
   }
 
   /** Only a node can say that a write has not applied. Any other failure may be from a proxy, or from gRPC. */
@@ -83,6 +110,7 @@ export class Node {
     if (error.code === grpc.status.INVALID_ARGUMENT) {
       return new Failure("INVALID", error.details);
     }
+    this.#timedOut = error.code !== grpc.status.UNAVAILABLE;
     return this.silence(error.message);
   }
 
@@ -91,19 +119,25 @@ export class Node {
     return new Failure("OUTCOME_UNKNOWN", `${this.address}: ${why}`);
   }
 
+  /** Ends the connections, and their calls. */
   close(): void {
-    this.#channel.close();
+    for (const channel of this.#calls.keys()) {
+      channel.close();
+    }
+    this.#calls.clear();
+    this.#channel = undefined;
   }
 }
 
 export class Nodes {
   readonly #all: Node[];
+  readonly #tls: Certificates | undefined;
   current: Node;
   closed = false;
 
   constructor(endpoints: readonly string[], certs: string | undefined) {
-    const tls = certs === undefined ? undefined : loadCertificates(certs);
-    this.#all = endpoints.map((address) => new Node(address, tls));
+    this.#tls = certs === undefined ? undefined : new Certificates(certs);
+    this.#all = endpoints.map((address) => new Node(address, this.#tls));
     this.current = this.#all[Math.floor(Math.random() * this.#all.length)] as Node;
   }
 
@@ -112,19 +146,30 @@ export class Nodes {
     if (this.closed) {
       return new Failure("UNAVAILABLE", "the client is closed");
     }
+    this.heedRevocations();
     const node = this.current;
     const answer = await node.call(method, request, limitMs);
     if (answer instanceof Failure && answer.passing) {
-      this.leave(node);
+      this.leave(node, answer);
     }
     return answer;
   }
 
+  /** Ends every connection once the list has grown, so that each node is judged again. */
+  heedRevocations(): void {
+    const known = this.#tls?.revoked.size;
+    this.#tls?.refresh();
+    if (this.#tls?.revoked.size !== known) {
+      for (const node of this.#all) {
+        node.close();
+      }
+    }
+  }
+
   /** Moves on from a node, unless another call already has. It may be the one that is cut off. */
-  leave(node: Node): void {
-    if (this.#all.length === 1 && !this.closed) {
-      node.reconnect();
-    } else if (node === this.current) {
+  leave(node: Node, failure: Failure): void {
+    node.reconnect(failure);
+    if (node === this.current) {
       const at = this.#all.indexOf(node);
       const others = [...this.#all.slice(at + 1), ...this.#all.slice(0, at)];
       this.current = others.find((other) => performance.now() - other.silentAt > SHUN_MS) ?? others[0] ?? node;

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createConnection, createServer } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
@@ -226,6 +227,26 @@ test("a node is not trusted at an address that its certificate lacks", async (t)
   t.after(() => misled.close());
   for (let message = ""; !message.includes("altnames");) {
     message = await misled.now().then(assert.fail, (error) => error.message);
+  }
+});
+
+test("a revoked node is not trusted", async (t) => {
+  const [name, dir] = [randomUUID(), process.env.SEAM_CERTS as string];
+  command("certs", "issue", name, "--dir", dir);
+  command("certs", "issue", `${name}-other`, "--dir", dir);
+  const [certs, list] = [join(dir, name), join(dir, name, "revoked.crt")];
+  const [other, ca, node] = [`${name}-other/client.crt`, "ca.crt", "node.crt"].map((file) => readFileSync(join(dir, file), "utf8"));
+  writeFileSync(list, `# a remark\r\n${other}${ca}`);
+  const wary = connect({ certs });
+  t.after(() => wary.close());
+  await wary.now();
+  writeFileSync(list, other + node);
+  for (let message = ""; !message.includes("revoked");) {
+    message = await wary.now({ timeoutMs: 500 }).then(String, (error) => error.message);
+  }
+  for (const damaged of ["", node.slice(0, -40)]) {
+    writeFileSync(list, damaged);
+    assert.throws(() => connect({ certs }), { name: "InvalidError", message: /revoked.crt/ });
   }
 });
 

@@ -3,12 +3,14 @@
 import assert from "node:assert/strict";
 import { dirname, join } from "node:path";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
 import { Client, Hold, Transaction } from "seamkv";
 
-const wire = require(join(dirname(require.resolve("seamkv")), "wire_pb.js"));
+const inside = (name: string) => require(join(dirname(require.resolve("seamkv")), name));
+const wire = inside("wire_pb.js");
 const { Error_Reason: Reason } = wire;
 /** The nodes' clock, which is years from this machine's. */
 const NOW = 1_500_000_000_000_000_000n;
@@ -22,6 +24,7 @@ const feeds: Record<string, [string, bigint][]> = {
   "": [["", 1n], ["abc", 0n]],
   "1@c": [["", 1n], ["a", 2n], ["b", 0n]],
   "2@c": [["", 2n], ["bcd", 0n], ["e", 3n]],
+  "5@c": [["", 5n], ["-a", 0n], ["b", 0n], ["-c", 6n]], // a dash is a round that takes long
 };
 
 interface Fake {
@@ -29,6 +32,9 @@ interface Fake {
   /** The last is repeated. */
   steps: Step[];
   calls: number;
+  endpoints: string[];
+  /** The steps are only for each node's first connection, and any other commits. */
+  firstPeers?: string[];
   /** The asOf of the calls on cursors. */
   moments: Set<bigint>;
   batches: { node: number; transactions: { requestId: string; requestDate: bigint }[] }[];
@@ -52,7 +58,11 @@ function serve(fake: Fake, node: number): grpc.Server {
   handle("BatchCommit", (call) => {
     const { transactions } = fromBinary(wire.BatchCommitRequestSchema, call.request);
     fake.batches.push({ node, transactions });
-    const step = fake.steps.length > 1 ? fake.steps.shift() : fake.steps[0];
+    let step = fake.steps.length > 1 ? fake.steps.shift() : fake.steps[0];
+    if (fake.firstPeers) {
+      fake.firstPeers[node] ??= call.getPeer();
+      step = fake.firstPeers[node] === call.getPeer() ? step : "commit";
+    }
     if (step === "break") {
       call.emit("error", { code: grpc.status.UNAVAILABLE });
     } else if (step !== "hang") {
@@ -74,10 +84,13 @@ function serve(fake: Fake, node: number): grpc.Server {
       call.emit("error", { code: grpc.status.UNAVAILABLE, metadata });
     });
   }
-  handle("Watch", (call) => {
+  handle("Watch", async (call) => {
     const { position = "" } = fromBinary(wire.WatchRequestSchema, call.request);
     for (const [keys, checkpoint] of feeds[position] ?? []) {
-      const changes = [...keys].map((key) => ({ item: { key } }));
+      if (keys.startsWith("-")) {
+        await sleep(1200);
+      }
+      const changes = [...keys.replace("-", "")].map((key) => ({ item: { key } }));
       call.write(encode(wire.WatchResponseSchema, { changes, checkpoint, position: checkpoint ? `${checkpoint}@c` : "" }));
     }
     if (position === "") {
@@ -95,6 +108,7 @@ async function start(t: TestContext, ...steps: Step[]): Promise<Fake> {
     endpoints.push(`127.0.0.1:${await promisify(server.bindAsync).call(server, "127.0.0.1:0", grpc.ServerCredentials.createInsecure())}`);
     t.after(() => server.forceShutdown());
   }
+  fake.endpoints = endpoints;
   fake.seam = new Client({ endpoints, insecure: true, timeoutMs: 60_000 });
   t.after(() => fake.seam.close());
   return fake;
@@ -173,6 +187,38 @@ test("a feed that breaks or falls silent within a timestamp gives each change on
     }
   }
   assert.equal(seen, "abcde");
+});
+
+test("a feed gets through slow rounds of one timestamp", async (t) => {
+  for await (const { checkpoint } of (await start(t)).seam.watch({ position: "5@c" })) {
+    if (checkpoint === 6n) {
+      return;
+    }
+  }
+  assert.fail("the feed ended");
+});
+
+test("a connection that keeps failing is replaced", async (t) => {
+  for (const step of ["hang", Reason.UNAVAILABLE]) {
+    const fake = Object.assign(await start(t, step), { firstPeers: [] });
+    const seam = new Client({ endpoints: fake.endpoints.slice(step === "hang" ? 0 : 1), insecure: true, timeoutMs: 60_000 });
+    t.after(() => seam.close());
+    await seam.transfer("a", "b", 1n);
+  }
+});
+
+test("a replaced connection finishes its calls", async (t) => {
+  const nodes = new (inside("nodes.js").Nodes)((await start(t, "hang")).endpoints.slice(1), undefined);
+  t.after(() => nodes.close());
+  const slow = nodes.call("BatchCommit", new Uint8Array(), 600_000);
+  await nodes.call("BatchCommit", new Uint8Array(), 600);
+  assert.equal(await Promise.race([slow, sleep(100, "under way")]), "under way");
+});
+
+test("a write waits for another's reading of the clock only for its own time", async () => {
+  const clock = new (inside("clock.js").Clock)({ call: () => sleep(600_000, undefined, { ref: false }) });
+  const first = clock.read(2000);
+  assert.equal((await Promise.race([first.then(() => "the first"), clock.read(10)])).reason, "UNAVAILABLE");
 });
 
 test("closing ends the calls and the feeds", async (t) => {

@@ -3,7 +3,6 @@ package publicapi
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
@@ -16,6 +15,7 @@ const watchPath = "/v1/watch"
 
 // serveWatch gives a feed as JSON lines, which the gateway cannot do within a process. It returns an error only before the first.
 // A feed has no end, so afterwards it breaks the connection, and the caller that resumes is told why.
+// Its writes have no deadline, since a slow reader that is dropped within a timestamp can only begin that again.
 func (s *service) serveWatch(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
 	req := new(apipb.WatchRequest)
 	if err := runtime.PopulateQueryParameters(req, r.URL.Query(), utilities.NewDoubleArray(nil)); err != nil {
@@ -25,7 +25,6 @@ func (s *service) serveWatch(ctx context.Context, w http.ResponseWriter, r *http
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	w.Header().Set("Cache-Control", "no-store")
 	err := s.watch(ctx, req, func(resp *apipb.WatchResponse) error {
-		_ = control.SetWriteDeadline(time.Now().Add(sendingTime)) // the server's connections all have one
 		out.message, begun = resp, true
 		out.send()
 		out.write([]byte("\n"))

@@ -76,6 +76,43 @@ func TestWritesThatWaitLeaveRoomForOthersAnswers(t *testing.T) {
 	}
 }
 
+// deadlines is a response that ends its request once it has two lines, and keeps the deadline of its writes.
+type deadlines struct {
+	*httptest.ResponseRecorder
+	end  context.CancelFunc
+	last time.Time
+}
+
+func (d *deadlines) SetWriteDeadline(at time.Time) error {
+	d.last = at
+	return nil
+}
+
+func (d *deadlines) Flush() {
+	if strings.Count(d.Body.String(), "\n") > 1 {
+		d.end()
+	}
+}
+
+// A reader that is dropped within a timestamp has no position to resume from, so a slow one would never get through.
+func TestFeedOverHTTPHasNoDeadline(t *testing.T) {
+	c := start(t, testcluster.Config{Nodes: 1})
+	account := memory.NewPool(1<<30, 1).Open("test", false, func() {}, time.Now())
+	handler, err := publicapi.Handler(c.client(), new(meter.Transactions), func(r *http.Request) (context.Context, error) {
+		return certs.WithGrant(memory.WithAccount(r.Context(), account), &certs.Grant{Role: certs.Client}), nil
+	})
+	must(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	w := &deadlines{ResponseRecorder: httptest.NewRecorder(), end: cancel}
+	defer func() {
+		if ended := recover(); ended != http.ErrAbortHandler || !w.last.IsZero() {
+			t.Errorf("the feed ended with %v, and had the deadline %v: %s", ended, w.last, w.Body)
+		}
+	}()
+	handler.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/watch?prefix=a", nil))
+}
+
 func TestAnswerOverHTTPOutlastsTheServersWriteTimeout(t *testing.T) {
 	c := start(t, testcluster.Config{Nodes: 1})
 	account := memory.NewPool(1<<30, 1).Open("test", false, func() {}, time.Now())
