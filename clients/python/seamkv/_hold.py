@@ -24,7 +24,8 @@ class Hold:
     def __post_init__(self) -> None:
         if not check.text("the hold's ID", self.id) or "/" in self.id:
             check.refuse("the hold's ID", 'some text without a "/"', self.id)
-        check.text("the payer", self.payer)
+        for name in "id", "payer", "prefix":  # a member of an Enum would be formatted by its name
+            object.__setattr__(self, name, check.text(f"the hold's {name}", getattr(self, name)))
         _time_key(self.prefix, self.expires_at)
 
     @property

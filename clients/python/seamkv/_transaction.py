@@ -67,6 +67,12 @@ class Transaction:
     def _branch(self) -> "RepeatedCompositeFieldContainer[wire.Operation]":
         return self._message.otherwise if self._in_otherwise else self._message.operations
 
+    @property
+    def _conditions(self) -> "RepeatedCompositeFieldContainer[wire.Condition]":
+        if self._in_otherwise:
+            raise invalid("a condition comes after otherwise(), whose operations can have none of their own")
+        return self._message.conditions
+
     def when(self, subject: Data | Span, comparison: Is) -> "Transaction":
         """Requires that a key, or every key of a span, passes a comparison."""
         if isinstance(subject, Span):
@@ -74,17 +80,17 @@ class Transaction:
         else:
             condition = wire.Condition(key_bytes=check.key(subject))
         getattr(condition, "is").CopyFrom(comparison_of(comparison))
-        self._message.conditions.append(condition)
+        self._conditions.append(condition)
         return self
 
     def before(self, timestamp: int) -> "Transaction":
         """Requires that the transaction's own timestamp is earlier than one in Unix nanoseconds."""
-        self._message.conditions.add(commit_time=wire.Period(before=check.integer("the time", timestamp)))
+        self._conditions.add(commit_time=wire.Period(before=check.integer("the time", timestamp)))
         return self
 
     def not_before(self, timestamp: int) -> "Transaction":
         """Holds exactly when before does not."""
-        self._message.conditions.add(commit_time=wire.Period(not_before=check.integer("the time", timestamp)))
+        self._conditions.add(commit_time=wire.Period(not_before=check.integer("the time", timestamp)))
         return self
 
     def balanced(self) -> "Transaction":
@@ -94,6 +100,8 @@ class Transaction:
 
     def otherwise(self) -> "Transaction":
         """Makes the operations that follow run only if a condition fails. Without any, the transaction is then declined."""
+        if self._in_otherwise:
+            raise invalid("a transaction has only one otherwise()")
         self._in_otherwise = True
         return self
 

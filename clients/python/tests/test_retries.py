@@ -9,12 +9,13 @@ import unittest
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from enum import Enum
 from functools import partial
 from types import SimpleNamespace
 
 import grpc
 
-from seamkv import AsyncClient, Client, DeclinedError, InvalidError, Is, OutcomeUnknownError, Transaction, UnavailableError
+from seamkv import AsyncClient, Client, DeclinedError, Hold, InvalidError, Is, OutcomeUnknownError, Transaction, UnavailableError
 from seamkv import _wire_pb2 as wire
 from seamkv._clock import Clock
 
@@ -163,6 +164,10 @@ class Retries(unittest.TestCase):
             fake.seam.commit(template)
             self.assertEqual(len(fake.batches[-1][1][0].operations), 1)
 
+    def test_a_hold_takes_a_member_of_an_enum_by_its_value(self) -> None:
+        member = Enum("Account", {"FLOAT": "float"}, type=str).FLOAT
+        self.assertEqual(Hold(member, member, NOW, member).key, f"float{NOW}/float/float")
+
     def test_a_made_up_id_begins_as_its_key_does(self) -> None:
         fake = Fake(self, "commit")
         fake.seam.commit(Transaction().put(b"a/\xffb", ""))
@@ -250,6 +255,9 @@ class Retries(unittest.TestCase):
             ("a value", lambda: seam.put("a", 70)),
             ("comparison", lambda: seam.put("a", "b", when=Is(version=1, value="a"))),
             ("comparison", lambda: seam.put("a", "b", when=Is())),
+            ("after otherwise", lambda: Transaction().otherwise().when("a", Is(exists=True))),
+            ("after otherwise", lambda: Transaction().otherwise().before(NOW)),
+            ("only one", lambda: Transaction().otherwise().otherwise()),
             ("a list", lambda: seam.get_many("abc")),
             ("limit", lambda: next(seam.scan(limit=0))),
             ("far over", lambda: seam.put("a", "x" * (9 << 20), request_id="a", request_date=NOW)),

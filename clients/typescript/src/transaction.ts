@@ -64,22 +64,19 @@ export class Transaction {
     input.none(surplus);
     const isSpan = typeof subject === "object" && !(subject instanceof Uint8Array);
     const where = isSpan ? { span: spanOf(subject) } : { keyBytes: input.key(subject) };
-    this.#conditions.push({ ...where, is: comparisonOf(comparison) });
-    return this;
+    return this.#require({ ...where, is: comparisonOf(comparison) });
   }
 
   /** Requires that the transaction's own timestamp is earlier than one in Unix nanoseconds. */
   before(timestamp: bigint, ...surplus: never[]): this {
     input.none(surplus);
-    this.#conditions.push({ commitTime: { before: input.integer("the time", timestamp) } });
-    return this;
+    return this.#require({ commitTime: { before: input.integer("the time", timestamp) } });
   }
 
   /** Holds exactly when `before` does not. */
   notBefore(timestamp: bigint, ...surplus: never[]): this {
     input.none(surplus);
-    this.#conditions.push({ commitTime: { notBefore: input.integer("the time", timestamp) } });
-    return this;
+    return this.#require({ commitTime: { notBefore: input.integer("the time", timestamp) } });
   }
 
   /** Makes the transaction invalid unless its adds sum to 0, and likewise those after `otherwise`. */
@@ -92,7 +89,10 @@ export class Transaction {
   /** Makes the operations that follow run only if a condition fails. Without any, the transaction is then declined. */
   otherwise(...surplus: never[]): this {
     input.none(surplus);
-    this.#otherwise ??= [];
+    if (this.#otherwise) {
+      throw invalid("a transaction has only one otherwise()");
+    }
+    this.#otherwise = [];
     return this;
   }
 
@@ -189,6 +189,14 @@ export class Transaction {
   message(): MessageInitShape<typeof wire.TransactionSchema> {
     const [conditions, operations] = [this.#conditions.slice(), this.#operations.slice()];
     return { conditions, operations, otherwise: this.#otherwise?.slice(), balanced: this.#balanced };
+  }
+
+  #require(condition: MessageInitShape<typeof wire.ConditionSchema>): this {
+    if (this.#otherwise) {
+      throw invalid("a condition comes after otherwise(), whose operations can have none of their own");
+    }
+    this.#conditions.push(condition);
+    return this;
   }
 
   #then(kind: Operation["kind"], written?: Uint8Array): this {
