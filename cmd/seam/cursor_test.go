@@ -218,3 +218,17 @@ func TestLateCallsOnACursorUndoNothing(t *testing.T) {
 	drop(200)
 	s.prints(listed, "cursor", "list")
 }
+
+// A reader that creates its cursor at each start may reach a new cluster before the restore does.
+func TestRestoreDropsEarlierCursors(t *testing.T) {
+	t.Parallel()
+	_, old := startCluster(t, local.Config{Nodes: 1})
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	place := t.TempDir()
+	old.ok("put", "j/1", "paid")
+	old.ok("backup", "--to", place)
+	s.ok("cursor", "create", "w", "--prefix", "j/")
+	s.ok("restore", "--from", place)
+	s.prints("[]\n", "cursor", "list", "--json")
+	s.prints("paid\n", "get", "j/1", "--at", strings.TrimSpace(s.ok("cursor", "create", "w", "--prefix", "j/")))
+}

@@ -71,3 +71,13 @@ func TestRunbookUndoesADeleteBesideWriters(t *testing.T) {
 		t.Errorf("a span with no deletes has %s", got)
 	}
 }
+
+// An import of such rows would replace each value with an empty one.
+func TestScanOfKeysOnlyHasNoValues(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("put", "a", "100")
+	if got := s.ok("scan", "", "", "--keys-only", "--json"); strings.Contains(got, "value") || !strings.Contains(got, `"key":"a"`) {
+		t.Errorf("it prints %s", got)
+	}
+}

@@ -13,8 +13,9 @@ import (
 )
 
 type itemJSON struct {
-	Key   string `json:"key"`
-	Value string `json:"value"`
+	Key string `json:"key"`
+	// Value is nil if it was not read.
+	Value *string `json:"value,omitempty"`
 	// Timestamp is when this version was written.
 	Timestamp stamp `json:"timestamp"`
 	Created   stamp `json:"created"`
@@ -22,7 +23,7 @@ type itemJSON struct {
 }
 
 func describeItem(key []byte, item client.Item) itemJSON {
-	return itemJSON{keys.Escape(key), keys.Escape(item.Value), stamp(item.Modified), stamp(item.Created), item.Version}
+	return itemJSON{keys.Escape(key), new(keys.Escape(item.Value)), stamp(item.Modified), stamp(item.Created), item.Version}
 }
 
 func addAtFlag(cmd *cobra.Command) *moment {
@@ -103,7 +104,7 @@ it began; but of two writes made in turn while it runs, it may show only the sec
 		out := bufio.NewWriter(s.out)
 		defer out.Flush()
 		if s.json {
-			return writeItemsJSON(out, items)
+			return writeItemsJSON(out, items, *keysOnly)
 		}
 		return writeItems(out, items, *keysOnly)
 	}))
@@ -147,14 +148,18 @@ func writeItems(w *bufio.Writer, items iter.Seq2[client.Item, error], keysOnly b
 
 // writeItemsJSON streams an array. It is left open after an error, so that no
 // parser takes a part of a scan for the whole.
-func writeItemsJSON(w *bufio.Writer, items iter.Seq2[client.Item, error]) error {
+func writeItemsJSON(w *bufio.Writer, items iter.Seq2[client.Item, error], keysOnly bool) error {
 	separator, end := "[", "[]\n"
 	for item, err := range items {
 		if err != nil {
 			return err
 		}
 		w.WriteString(separator)
-		if err := encodeJSON(w, describeItem(item.Key, item)); err != nil {
+		described := describeItem(item.Key, item)
+		if keysOnly {
+			described.Value = nil
+		}
+		if err := encodeJSON(w, described); err != nil {
 			return err
 		}
 		separator, end = ",", "]\n"

@@ -164,3 +164,15 @@ func (c *Copy) DropCursor(name string) *seampb.SystemUpdate_Put {
 func (c *Copy) LapseCursor(cursor *seampb.Cursor) *seampb.SystemUpdate_Put {
 	return c.ending(cursor, true).withPins(c.Pins, c.Horizon)
 }
+
+// DropCursors returns the puts that drop them all.
+func (c *Copy) DropCursors() []*seampb.SystemUpdate_Put {
+	if len(c.Cursors) == 0 {
+		return nil
+	}
+	next := c
+	for _, cursor := range c.Cursors {
+		next = next.ending(cursor, false)
+	}
+	return []*seampb.SystemUpdate_Put{next.withPins(c.Pins, c.Horizon)}
+}

@@ -18,8 +18,12 @@ func (s *Service) mark(ctx context.Context, key string) error {
 		if c.Records.Get(key) != nil {
 			return nil, nil
 		}
-		return &seampb.SystemUpdate{Puts: []*seampb.SystemUpdate_Put{c.Records.Replace(key, []byte{1})}}, nil
-	}, key)
+		puts := []*seampb.SystemUpdate_Put{c.Records.Replace(key, []byte{1})}
+		if key == system.RestoredKey { // the history that a cursor has kept so far is gone
+			puts = append(puts, c.DropCursors()...)
+		}
+		return &seampb.SystemUpdate{Puts: puts}, nil
+	}, key, system.PinsKey)
 	return err
 }
 
