@@ -97,7 +97,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 	if err := (membership.Folder{FS: cfg.FS, Dir: cfg.Dir}).RaiseFormat(saved, cfg.Settings.NodeMaxVersion); err != nil {
 		return nil, err
 	}
-	if in.logLock, err = n.placeLog(); err != nil {
+	if in.logLock, err = n.placeLog(saved.Copied(n.company())); err != nil {
 		return nil, err
 	}
 	in.store, err = store.Start(store.Config{

@@ -23,7 +23,7 @@ import (
 func logLink(storeDir string) string { return filepath.Join(storeDir, store.LogFolder) }
 
 // placeLog gives a new store a log in --log-dir. It refuses a store whose log is away, which is no proof of damage.
-func (n *Node) placeLog() (lock io.Closer, err error) {
+func (n *Node) placeLog(copied bool) (lock io.Closer, err error) {
 	link := logLink(n.path(storeFolder))
 	target, err := os.Readlink(link)
 	switch _, absent := os.Lstat(link); {
@@ -45,17 +45,56 @@ func (n *Node) placeLog() (lock io.Closer, err error) {
 		target = filepath.Join(filepath.Dir(link), target)
 	}
 	if _, err := os.Stat(target); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("its log, %s, is missing: mount that disk; if it is lost and the other nodes are well, start this one with an empty data folder", target)
+		return nil, fmt.Errorf("its log, %s, is missing: mount that disk; if the log is lost for good, run \"mkdir -p %[1]s\", and the store is then refilled, or kept for a salvage", target)
 	} else if err != nil {
 		return nil, err
 	}
 	if n.cfg.LogDir != "" && !n.inLogDir(target) {
-		return nil, fmt.Errorf("its log is %s, which is not in --log-dir %s", target, n.cfg.LogDir)
+		return nil, fmt.Errorf("its log is %s, which is not in --log-dir %s: %s", target, n.cfg.LogDir, relink(link))
 	}
 	if lock, err = n.cfg.FS.Lock(filepath.Join(target, lockFile)); err != nil && !errors.As(err, new(*fs.PathError)) {
 		return nil, fmt.Errorf("its log, %s, is in use by another node: this folder may be a copy of that node's", target)
+	} else if err != nil {
+		return nil, err
 	}
-	return lock, err
+	if err := n.claimLog(target, copied); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func relink(link string) string {
+	return fmt.Sprintf(`if the log has been copied or moved, link it with "ln -sfn FOLDER %s"`, link)
+}
+
+// ownerFile, in a linked log, has the path of the data folder that last used it.
+const ownerFile = "OWNER"
+
+// claimLog keeps a copy of a data folder, whose link is its original's, from writing to the original's log.
+func (n *Node) claimLog(log string, copied bool) error {
+	own, err := filepath.Abs(n.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	noted, _ := os.ReadFile(filepath.Join(log, ownerFile)) // a log of release 0.4 has none
+	switch owner := string(noted); {
+	case owner == own:
+		return nil
+	case owner == "" && copied && n.cfg.LogDir == "":
+		return fmt.Errorf("it is a copy, and its log, %s, may be the original's: give --log-dir; %s", log, relink(logLink(n.path(storeFolder))))
+	case owner != "" && !sameFile(owner, own) && sameFile(logLink(filepath.Join(owner, storeFolder)), log):
+		return fmt.Errorf("its log, %s, is that of the data folder %s: if this one replaces that, empty that one; %s", log, owner, relink(logLink(n.path(storeFolder))))
+	}
+	if err := os.WriteFile(filepath.Join(log, ownerFile), []byte(own), 0o600); err != nil { // a full disk must not keep the store shut
+		n.cfg.Logger.Warn("cannot note whose log this is", "err", err)
+	}
+	return nil
+}
+
+func sameFile(a, b string) bool {
+	first, _ := os.Stat(a)
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second)
 }
 
 func newLogName() string { return "log-" + rand.Text()[:12] }
@@ -77,11 +116,7 @@ func (n *Node) linkNewLog(link string) (target string, err error) {
 	return target, diskfile.SyncDir(n.cfg.FS, filepath.Dir(link)) // or one could leave a state with no link
 }
 
-func (n *Node) inLogDir(path string) bool {
-	parent, _ := os.Stat(filepath.Dir(path))
-	dir, _ := os.Stat(n.cfg.LogDir)
-	return os.SameFile(parent, dir)
-}
+func (n *Node) inLogDir(path string) bool { return sameFile(filepath.Dir(path), n.cfg.LogDir) }
 
 // withItsLog runs remove on a store that is no longer used, and then deletes the log that it had in --log-dir.
 func (n *Node) withItsLog(storeDir string, remove func() error) error {

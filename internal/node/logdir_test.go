@@ -91,6 +91,9 @@ func TestLogThatIsAwayIsRefusedAndNothingIsLost(t *testing.T) {
 	refused(twin, "in use by another node")
 
 	cluster.Kill(0)
+	refused(twin, "is that of the data folder "+cfg.Dir)
+	twin.LogDir = ""
+	refused(twin, "is that of the data folder "+cfg.Dir)
 	must(t, os.Rename(cfg.LogDir, cfg.LogDir+".away"))
 	refused(cfg, "is missing")
 	must(t, os.MkdirAll(filepath.Join(cfg.LogDir, "log-OFANOTHERONE"), 0o700))

@@ -105,11 +105,8 @@ func Start(cfg Config) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, directory: directory.New(), history: history.New(), allTaken: make(chan struct{}), failed: make(chan error, 1)}
-	n.cfg.Logger, n.disk.take = n.history.Logger(cfg.Logger), n.diskUsage
-	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.close = sync.OnceValue(n.shutDown)
-	for _, step := range []func() error{n.takeFolder, n.listen, n.makeClient, n.openUnlessFull, n.serveClients, n.serveHTTP} {
+	n := newNode(cfg)
+	for _, step := range n.steps() {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err
@@ -123,6 +120,19 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.cfg.Logger.Info("node started", "store", n.StoreID(), "listen", n.ListenAddr(), "advertise", n.addr, "http", n.httpAddr, "version", cfg.Version)
 	return n, nil
+}
+
+func newNode(cfg Config) *Node {
+	n := &Node{cfg: cfg, directory: directory.New(), history: history.New(), allTaken: make(chan struct{}), failed: make(chan error, 1)}
+	n.cfg.Logger, n.disk.take = n.history.Logger(cfg.Logger), n.diskUsage
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.close = sync.OnceValue(n.shutDown)
+	return n
+}
+
+// steps start the node, in order.
+func (n *Node) steps() []func() error {
+	return []func() error{n.takeFolder, n.listen, n.makeClient, n.makeSystem, n.openUnlessFull, n.serveClients, n.serveHTTP}
 }
 
 func (n *Node) listen() (err error) {

@@ -104,6 +104,9 @@ func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*
 			return nil, err
 		} else if resp.Manifest, err = backup.ReadManifest(ctx, reader); err == nil {
 			resp.Manifest.Spans = nil
+			if req.Encryption != nil {
+				return resp, backup.CheckKind(ctx, bucket)
+			}
 			return resp, nil
 		} else if errors.Is(err, backup.ErrLocked) {
 			return nil, errors.New("the place holds a finished salvage or a backup, which is encrypted: restore that, choose another folder, or give its --identity to see its report")
@@ -111,6 +114,12 @@ func (s salvageService) Probe(ctx context.Context, req *salvage.ProbeRequest) (*
 			return nil, err
 		}
 		return resp, backup.CheckKind(ctx, bucket)
+	case salvage.ProbeRequest_CHECK:
+		reader, err := backup.WithIdentities(bucket, req.Identities)
+		if err != nil {
+			return nil, err
+		}
+		return resp, salvage.CheckFiles(ctx, reader)
 	case salvage.ProbeRequest_READ:
 		if _, err := bucket.Size(ctx, name); err != nil {
 			return nil, fmt.Errorf("the node does not see what another has written to %s, so they do not share it: %w", req.To, err)

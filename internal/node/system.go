@@ -15,19 +15,22 @@ import (
 	"github.com/seamkv/seam/internal/serve/systemapi"
 )
 
-// serveSystem joins the node to the system keyspace.
-func (n *Node) serveSystem() {
+// makeSystem comes before the store opens, since the node's own client may then ask for the system's status.
+func (n *Node) makeSystem() error {
 	others := admin.New(nil, n.clientTLS())
+	context.AfterFunc(n.ctx, others.Close)
 	n.system = systemapi.New(systemapi.Config{
 		Addr: n.addr, Cluster: n.client, Store: n.systemStore, Version: n.clusterVersion, ClusterID: n.clusterID, Nodes: n.addresses, Connect: others.Conn,
 		Actor: server.ActorIn, Logger: n.cfg.Logger, FS: n.cfg.FS, Dir: n.cfg.Dir,
 	})
+	return nil
+}
+
+// serveSystem joins the node to the system keyspace.
+func (n *Node) serveSystem() {
 	n.server.RegisterSystem(n.system)
 	systemapi.RegisterKeeperServer(n.server.ForNodes(), n.system)
-	n.wg.Go(func() {
-		defer others.Close()
-		n.system.Run(n.ctx)
-	})
+	n.wg.Go(func() { n.system.Run(n.ctx) })
 }
 
 func (n *Node) audit() *systemapi.Service { return n.system }

@@ -181,6 +181,10 @@ func (d Disk) export(p *Part, values []*Value, w *backup.Writer) error {
 	if err == nil {
 		err = p.endLocks(b, data)
 	}
+	if s := p.Standby; err == nil && s != nil {
+		data.RequestThreshold, data.CallThreshold = max(data.RequestThreshold, s.RequestThreshold), max(data.CallThreshold, s.CallThreshold)
+		err = data.Rewind(b, p.Source.Span(), max(s.Through, data.GCThreshold)) // that is later only if the record is from an old disk
+	}
 	if err != nil {
 		return err
 	}

@@ -174,7 +174,7 @@ func (p *planner) offersOf(c *candidate) (offers []offer) {
 		}
 		source := &Source{
 			Start: d.Start, End: d.End, Support: v.support, Reason: v.reason, Store: c.on.Store, Range: id,
-			Through: through, Committed: committed, Recipes: recipes,
+			Through: through, Committed: committed, Recipes: recipes, Following: rangestate.State{RangeState: c.at(through).State}.Following(),
 		}
 		p.measure(source, c)
 		offers = append(offers, offer{

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -110,6 +111,9 @@ func (r *Result) carryOut(survivors []*Survivor, stores carrier) error {
 		return err
 	}
 	requests := assign(r.Sources, survivors)
+	if err := r.rewindStandby(requests); err != nil {
+		return err
+	}
 	if err := r.settle(requests, stores); err != nil {
 		return err
 	}
@@ -118,6 +122,23 @@ func (r *Result) carryOut(survivors []*Survivor, stores carrier) error {
 		r.Files = append(r.Files, response.File)
 	}
 	return err
+}
+
+// rewindStandby has a standby's ranges go back to the last time that they all had, as an opening does (R78).
+func (r *Result) rewindStandby(requests []*Request) error {
+	i := slices.IndexFunc(r.System, func(record *seampb.SystemRecord) bool { return record.Key == system.StandbyKey })
+	if i < 0 {
+		return nil
+	}
+	standby := new(seampb.Standby)
+	for _, req := range requests {
+		for _, part := range req.Parts {
+			if part.Source.Following {
+				part.Standby = standby
+			}
+		}
+	}
+	return standby.UnmarshalVT(r.System[i].Value)
 }
 
 // firstRange returns the state as of the last entry that is taken from a source.
@@ -158,6 +179,22 @@ func Finish(ctx context.Context, req *FinishRequest, to backup.Bucket) error {
 		req.Manifest.Spans = append(req.Manifest.Spans, spans...)
 	}
 	return backup.WriteManifest(ctx, to, req.Manifest)
+}
+
+// CheckFiles fails if a finished salvage has lost a file, or the end of one.
+func CheckFiles(ctx context.Context, in backup.Bucket) error {
+	m, err := backup.ReadManifest(ctx, in)
+	seen := map[string]bool{"": true}
+	for _, span := range m.GetSpans() {
+		if seen[span.File] {
+			continue
+		}
+		seen[span.File] = true
+		if _, err := backup.ReadIndex(ctx, in, span.File); err != nil {
+			return fmt.Errorf("the place holds a salvage that cannot be restored, so choose another folder: %w", err)
+		}
+	}
+	return err
 }
 
 // settle fills in the requests' parts, and the doubts.

@@ -872,8 +872,10 @@ type Source struct {
 	// None can do so for some of its keys.
 	Lossy bool `protobuf:"varint,19,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// Of an unreadable one: only values are lost. Once others have been asked for those, its holes have the keys that stay lost.
-	Values        bool `protobuf:"varint,20,opt,name=values,proto3" json:"values,omitempty"`
-	Asked         bool `protobuf:"varint,21,opt,name=asked,proto3" json:"asked,omitempty"`
+	Values bool `protobuf:"varint,20,opt,name=values,proto3" json:"values,omitempty"`
+	Asked  bool `protobuf:"varint,21,opt,name=asked,proto3" json:"asked,omitempty"`
+	// Its range takes the rounds of a standby.
+	Following     bool `protobuf:"varint,22,opt,name=following,proto3" json:"following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1039,13 @@ func (x *Source) GetValues() bool {
 func (x *Source) GetAsked() bool {
 	if x != nil {
 		return x.Asked
+	}
+	return false
+}
+
+func (x *Source) GetFollowing() bool {
+	if x != nil {
+		return x.Following
 	}
 	return false
 }
@@ -1301,7 +1310,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xc3\x04\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xe1\x04\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -1323,7 +1332,8 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\aborrows\x18\x12 \x03(\v2\x15.seam.salvage.v1.HoleR\aborrows\x12\x14\n" +
 	"\x05lossy\x18\x13 \x01(\bR\x05lossy\x12\x16\n" +
 	"\x06values\x18\x14 \x01(\bR\x06values\x12\x14\n" +
-	"\x05asked\x18\x15 \x01(\bR\x05askedJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\xad\x01\n" +
+	"\x05asked\x18\x15 \x01(\bR\x05asked\x12\x1c\n" +
+	"\tfollowing\x18\x16 \x01(\bR\tfollowingJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\xad\x01\n" +
 	"\bSessions\x12)\n" +
 	"\x04held\x18\x01 \x03(\v2\x15.seam.salvage.v1.HeldR\x04held\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.seam.salvage.v1.BatchR\abatches\x12,\n" +

@@ -31,6 +31,8 @@ const (
 	ProbeRequest_WRITE  ProbeRequest_Step = 0
 	ProbeRequest_READ   ProbeRequest_Step = 1
 	ProbeRequest_DELETE ProbeRequest_Step = 2
+	// Looks for the files of the manifest that is there.
+	ProbeRequest_CHECK ProbeRequest_Step = 3
 )
 
 // Enum value maps for ProbeRequest_Step.
@@ -39,11 +41,13 @@ var (
 		0: "WRITE",
 		1: "READ",
 		2: "DELETE",
+		3: "CHECK",
 	}
 	ProbeRequest_Step_value = map[string]int32{
 		"WRITE":  0,
 		"READ":   1,
 		"DELETE": 2,
+		"CHECK":  3,
 	}
 )
 
@@ -884,8 +888,10 @@ type Part struct {
 	// Request IDs whose outcome is to be recorded as unknown, unless they have a record.
 	Unknown [][]byte `protobuf:"bytes,3,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	// A bare part for each lock whose writes may be lost, up to until.
-	Dropped       []byte `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	Until         int64  `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
+	Dropped []byte `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Until   int64  `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
+	// If the source is following: the standby, to whose time it goes back.
+	Standby       *seampb.Standby `protobuf:"bytes,6,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +959,13 @@ func (x *Part) GetUntil() int64 {
 		return x.Until
 	}
 	return 0
+}
+
+func (x *Part) GetStandby() *seampb.Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
 }
 
 type Response struct {
@@ -1192,7 +1205,7 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\x05aside\x18\t \x03(\tR\x05aside\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xea\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x01\n" +
 	"\fProbeRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x126\n" +
 	"\x04step\x18\x02 \x01(\x0e2\".seam.salvage.v1.ProbeRequest.StepR\x04step\x12\x14\n" +
@@ -1202,12 +1215,13 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"encryption\x12\x1e\n" +
 	"\n" +
 	"identities\x18\x05 \x03(\tR\n" +
-	"identities\"'\n" +
+	"identities\"2\n" +
 	"\x04Step\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\n" +
 	"\n" +
-	"\x06DELETE\x10\x02\"E\n" +
+	"\x06DELETE\x10\x02\x12\t\n" +
+	"\x05CHECK\x10\x03\"E\n" +
 	"\rProbeResponse\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\"\xc2\x01\n" +
 	"\rEnrollRequest\x12\x0e\n" +
@@ -1250,13 +1264,14 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\x05value\x18\a \x01(\fR\x05value\"c\n" +
 	"\x04Lent\x12)\n" +
 	"\x04loan\x18\x01 \x01(\v2\x15.seam.salvage.v1.LoanR\x04loan\x120\n" +
-	"\aentries\x18\x02 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\xb1\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\xdd\x01\n" +
 	"\x04Part\x12/\n" +
 	"\x06source\x18\x01 \x01(\v2\x17.seam.salvage.v1.SourceR\x06source\x12.\n" +
 	"\aunlocks\x18\x02 \x03(\v2\x14.seam.v1.SessionStepR\aunlocks\x12\x18\n" +
 	"\aunknown\x18\x03 \x03(\fR\aunknown\x12\x18\n" +
 	"\adropped\x18\x04 \x01(\fR\adropped\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x10R\x05until\"\xa8\x02\n" +
+	"\x05until\x18\x05 \x01(\x10R\x05until\x12*\n" +
+	"\astandby\x18\x06 \x01(\v2\x10.seam.v1.StandbyR\astandby\"\xa8\x02\n" +
 	"\bResponse\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.seam.salvage.v1.SessionsR\bsessions\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x127\n" +
@@ -1323,8 +1338,9 @@ var file_internal_kv_salvage_service_proto_goTypes = []any{
 	(*Hole)(nil),               // 23: seam.salvage.v1.Hole
 	(*Entry)(nil),              // 24: seam.salvage.v1.Entry
 	(*Source)(nil),             // 25: seam.salvage.v1.Source
-	(*Sessions)(nil),           // 26: seam.salvage.v1.Sessions
-	(*Stretch)(nil),            // 27: seam.salvage.v1.Stretch
+	(*seampb.Standby)(nil),     // 26: seam.v1.Standby
+	(*Sessions)(nil),           // 27: seam.salvage.v1.Sessions
+	(*Stretch)(nil),            // 28: seam.salvage.v1.Stretch
 }
 var file_internal_kv_salvage_service_proto_depIdxs = []int32{
 	18, // 0: seam.salvage.v1.Description.survivor:type_name -> seam.salvage.v1.Survivor
@@ -1345,32 +1361,33 @@ var file_internal_kv_salvage_service_proto_depIdxs = []int32{
 	24, // 15: seam.salvage.v1.Lent.entries:type_name -> seam.salvage.v1.Entry
 	25, // 16: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
 	21, // 17: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
-	26, // 18: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
-	25, // 19: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
-	27, // 20: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
-	24, // 21: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
-	11, // 22: seam.salvage.v1.Response.values:type_name -> seam.salvage.v1.Value
-	20, // 23: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
-	19, // 24: seam.salvage.v1.FinishRequest.encryption:type_name -> seam.v1.Encryption
-	2,  // 25: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
-	4,  // 26: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
-	6,  // 27: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
-	8,  // 28: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
-	1,  // 29: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
-	1,  // 30: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
-	1,  // 31: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
-	3,  // 32: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
-	5,  // 33: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
-	7,  // 34: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
-	9,  // 35: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
-	14, // 36: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
-	14, // 37: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
-	14, // 38: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
-	32, // [32:39] is the sub-list for method output_type
-	25, // [25:32] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	26, // 18: seam.salvage.v1.Part.standby:type_name -> seam.v1.Standby
+	27, // 19: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
+	25, // 20: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
+	28, // 21: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
+	24, // 22: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
+	11, // 23: seam.salvage.v1.Response.values:type_name -> seam.salvage.v1.Value
+	20, // 24: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
+	19, // 25: seam.salvage.v1.FinishRequest.encryption:type_name -> seam.v1.Encryption
+	2,  // 26: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
+	4,  // 27: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
+	6,  // 28: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
+	8,  // 29: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
+	1,  // 30: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
+	1,  // 31: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
+	1,  // 32: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
+	3,  // 33: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
+	5,  // 34: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
+	7,  // 35: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
+	9,  // 36: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
+	14, // 37: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
+	14, // 38: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
+	14, // 39: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
+	33, // [33:40] is the sub-list for method output_type
+	26, // [26:33] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_service_proto_init() }

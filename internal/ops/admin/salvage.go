@@ -297,7 +297,12 @@ func (s *Salvage) Probe(ctx context.Context) (*backup.Manifest, error) {
 	if err := round(ctx, salvage.ProbeRequest_WRITE, 0); err != nil {
 		return nil, err
 	}
-	return found[0], round(ctx, salvage.ProbeRequest_READ, 1)
+	err := round(ctx, salvage.ProbeRequest_READ, 1)
+	if err == nil && found[0].GetSalvage() != nil {
+		check := &salvage.ProbeRequest{To: s.Encryption.Guard(s.to), Encryption: s.Encryption, Identities: s.Identities, Step: salvage.ProbeRequest_CHECK}
+		_, err = ask(ctx, s, s.reachedAt[s.Survivors[0].Store], salvage.SalvageClient.Probe, check)
+	}
+	return found[0], err
 }
 
 // NotePlan records in the destination that the operator is shown a plan with just these survivors.
