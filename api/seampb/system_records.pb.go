@@ -70,7 +70,7 @@ func (x Standby_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standby_State.Descriptor instead.
 func (Standby_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type SystemRecord struct {
@@ -829,7 +829,9 @@ type BackupJobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*BackupJob           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// Only in StartBackup's answer: the place as its job spells it, which may have been made under another of its names.
-	Started       string `protobuf:"bytes,2,opt,name=started,proto3" json:"started,omitempty"`
+	Started string `protobuf:"bytes,2,opt,name=started,proto3" json:"started,omitempty"`
+	// Only in that answer too: the place had the job's backups, and the node has found it empty.
+	FoundEmpty    bool `protobuf:"varint,3,opt,name=found_empty,json=foundEmpty,proto3" json:"found_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +880,13 @@ func (x *BackupJobs) GetStarted() string {
 	return ""
 }
 
+func (x *BackupJobs) GetFoundEmpty() bool {
+	if x != nil {
+		return x.FoundEmpty
+	}
+	return false
+}
+
 // BackupJob is what is wanted of one place, and how far the nodes have got.
 type BackupJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -921,7 +930,11 @@ type BackupJob struct {
 	Ahead   int64     `protobuf:"fixed64,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	Lacking []*Cursor `protobuf:"bytes,25,rep,name=lacking,proto3" json:"lacking,omitempty"`
 	// Set if its files are encrypted, which needs cluster version 4. An idle job may have forgotten its recipients.
-	Encryption    *Encryption `protobuf:"bytes,40,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	Encryption *Encryption `protobuf:"bytes,40,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	// The data folders of some of the nodes that run it. On copies of those it waits for a command.
+	Homes []*Home `protobuf:"bytes,50,rep,name=homes,proto3" json:"homes,omitempty"`
+	// The file system on which its newest manifest was written, if the place is a folder.
+	Mount         string `protobuf:"bytes,51,opt,name=mount,proto3" json:"mount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1151,74 @@ func (x *BackupJob) GetEncryption() *Encryption {
 	return nil
 }
 
+func (x *BackupJob) GetHomes() []*Home {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+func (x *BackupJob) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
+}
+
+// Home tells a store's data folder from a copy of it.
+type Home struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// A hash of what no program that copies files can keep.
+	Folder        uint32 `protobuf:"fixed32,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Home) Reset() {
+	*x = Home{}
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Home) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Home) ProtoMessage() {}
+
+func (x *Home) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Home.ProtoReflect.Descriptor instead.
+func (*Home) Descriptor() ([]byte, []int) {
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Home) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Home) GetFolder() uint32 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
 // Encryption says how the files of a place are written.
 type Encryption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1151,7 +1232,7 @@ type Encryption struct {
 
 func (x *Encryption) Reset() {
 	*x = Encryption{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1244,7 @@ func (x *Encryption) String() string {
 func (*Encryption) ProtoMessage() {}
 
 func (x *Encryption) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[13]
+	mi := &file_api_seampb_system_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1257,7 @@ func (x *Encryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Encryption.ProtoReflect.Descriptor instead.
 func (*Encryption) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{13}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Encryption) GetRecipients() []string {
@@ -1207,7 +1288,7 @@ type BackupRound struct {
 
 func (x *BackupRound) Reset() {
 	*x = BackupRound{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1300,7 @@ func (x *BackupRound) String() string {
 func (*BackupRound) ProtoMessage() {}
 
 func (x *BackupRound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[14]
+	mi := &file_api_seampb_system_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1313,7 @@ func (x *BackupRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRound.ProtoReflect.Descriptor instead.
 func (*BackupRound) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{14}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupRound) GetTimestamp() int64 {
@@ -1293,7 +1374,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1386,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[15]
+	mi := &file_api_seampb_system_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1399,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{15}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Standby) GetState() Standby_State {
@@ -1435,7 +1516,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1528,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[16]
+	mi := &file_api_seampb_system_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1541,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{16}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Followed) GetFollows() bool {
@@ -1516,7 +1597,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1609,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[17]
+	mi := &file_api_seampb_system_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1622,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{17}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -1597,7 +1678,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1690,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[18]
+	mi := &file_api_seampb_system_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1703,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{18}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Actor) GetName() string {
@@ -1651,7 +1732,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[19]
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1744,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[19]
+	mi := &file_api_seampb_system_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1757,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{19}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SpanDelete) GetId() uint64 {
@@ -1718,7 +1799,7 @@ type SystemStatus struct {
 
 func (x *SystemStatus) Reset() {
 	*x = SystemStatus{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1811,7 @@ func (x *SystemStatus) String() string {
 func (*SystemStatus) ProtoMessage() {}
 
 func (x *SystemStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[20]
+	mi := &file_api_seampb_system_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1824,7 @@ func (x *SystemStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemStatus.ProtoReflect.Descriptor instead.
 func (*SystemStatus) Descriptor() ([]byte, []int) {
-	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{20}
+	return file_api_seampb_system_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SystemStatus) GetSettings() []string {
@@ -1810,7 +1891,7 @@ type SystemUpdate_Put struct {
 
 func (x *SystemUpdate_Put) Reset() {
 	*x = SystemUpdate_Put{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	mi := &file_api_seampb_system_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1903,7 @@ func (x *SystemUpdate_Put) String() string {
 func (*SystemUpdate_Put) ProtoMessage() {}
 
 func (x *SystemUpdate_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[21]
+	mi := &file_api_seampb_system_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1958,7 @@ type SystemUpdate_Trim struct {
 
 func (x *SystemUpdate_Trim) Reset() {
 	*x = SystemUpdate_Trim{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[22]
+	mi := &file_api_seampb_system_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1970,7 @@ func (x *SystemUpdate_Trim) String() string {
 func (*SystemUpdate_Trim) ProtoMessage() {}
 
 func (x *SystemUpdate_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[22]
+	mi := &file_api_seampb_system_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2013,7 @@ type Ages_Span struct {
 
 func (x *Ages_Span) Reset() {
 	*x = Ages_Span{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[23]
+	mi := &file_api_seampb_system_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2025,7 @@ func (x *Ages_Span) String() string {
 func (*Ages_Span) ProtoMessage() {}
 
 func (x *Ages_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[23]
+	mi := &file_api_seampb_system_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2079,7 @@ type Ages_Mark struct {
 
 func (x *Ages_Mark) Reset() {
 	*x = Ages_Mark{}
-	mi := &file_api_seampb_system_records_proto_msgTypes[24]
+	mi := &file_api_seampb_system_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2091,7 @@ func (x *Ages_Mark) String() string {
 func (*Ages_Mark) ProtoMessage() {}
 
 func (x *Ages_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_system_records_proto_msgTypes[24]
+	mi := &file_api_seampb_system_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,11 +2196,13 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
 	"\acreated\x18\x03 \x01(\x10R\acreated\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x10R\aexpires\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"N\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"o\n" +
 	"\n" +
 	"BackupJobs\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\tR\astarted\"\x85\x06\n" +
+	"\astarted\x18\x02 \x01(\tR\astarted\x12\x1f\n" +
+	"\vfound_empty\x18\x03 \x01(\bR\n" +
+	"foundEmpty\"\xc0\x06\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
@@ -2155,7 +2238,12 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\alacking\x18\x19 \x03(\v2\x0f.seam.v1.CursorR\alacking\x123\n" +
 	"\n" +
 	"encryption\x18( \x01(\v2\x13.seam.v1.EncryptionR\n" +
-	"encryption\"M\n" +
+	"encryption\x12#\n" +
+	"\x05homes\x182 \x03(\v2\r.seam.v1.HomeR\x05homes\x12\x14\n" +
+	"\x05mount\x183 \x01(\tR\x05mount\"4\n" +
+	"\x04Home\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\aR\x06folder\"M\n" +
 	"\n" +
 	"Encryption\x12\x1e\n" +
 	"\n" +
@@ -2235,7 +2323,7 @@ func file_api_seampb_system_records_proto_rawDescGZIP() []byte {
 }
 
 var file_api_seampb_system_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_seampb_system_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_seampb_system_records_proto_goTypes = []any{
 	(Standby_State)(0),        // 0: seam.v1.Standby.State
 	(*SystemRecord)(nil),      // 1: seam.v1.SystemRecord
@@ -2251,48 +2339,50 @@ var file_api_seampb_system_records_proto_goTypes = []any{
 	(*Pin)(nil),               // 11: seam.v1.Pin
 	(*BackupJobs)(nil),        // 12: seam.v1.BackupJobs
 	(*BackupJob)(nil),         // 13: seam.v1.BackupJob
-	(*Encryption)(nil),        // 14: seam.v1.Encryption
-	(*BackupRound)(nil),       // 15: seam.v1.BackupRound
-	(*Standby)(nil),           // 16: seam.v1.Standby
-	(*Followed)(nil),          // 17: seam.v1.Followed
-	(*AuditEntry)(nil),        // 18: seam.v1.AuditEntry
-	(*Actor)(nil),             // 19: seam.v1.Actor
-	(*SpanDelete)(nil),        // 20: seam.v1.SpanDelete
-	(*SystemStatus)(nil),      // 21: seam.v1.SystemStatus
-	(*SystemUpdate_Put)(nil),  // 22: seam.v1.SystemUpdate.Put
-	(*SystemUpdate_Trim)(nil), // 23: seam.v1.SystemUpdate.Trim
-	(*Ages_Span)(nil),         // 24: seam.v1.Ages.Span
-	(*Ages_Mark)(nil),         // 25: seam.v1.Ages.Mark
+	(*Home)(nil),              // 14: seam.v1.Home
+	(*Encryption)(nil),        // 15: seam.v1.Encryption
+	(*BackupRound)(nil),       // 16: seam.v1.BackupRound
+	(*Standby)(nil),           // 17: seam.v1.Standby
+	(*Followed)(nil),          // 18: seam.v1.Followed
+	(*AuditEntry)(nil),        // 19: seam.v1.AuditEntry
+	(*Actor)(nil),             // 20: seam.v1.Actor
+	(*SpanDelete)(nil),        // 21: seam.v1.SpanDelete
+	(*SystemStatus)(nil),      // 22: seam.v1.SystemStatus
+	(*SystemUpdate_Put)(nil),  // 23: seam.v1.SystemUpdate.Put
+	(*SystemUpdate_Trim)(nil), // 24: seam.v1.SystemUpdate.Trim
+	(*Ages_Span)(nil),         // 25: seam.v1.Ages.Span
+	(*Ages_Mark)(nil),         // 26: seam.v1.Ages.Mark
 }
 var file_api_seampb_system_records_proto_depIdxs = []int32{
 	3,  // 0: seam.v1.SystemOp.update:type_name -> seam.v1.SystemUpdate
-	22, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
-	23, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
+	23, // 1: seam.v1.SystemUpdate.puts:type_name -> seam.v1.SystemUpdate.Put
+	24, // 2: seam.v1.SystemUpdate.trims:type_name -> seam.v1.SystemUpdate.Trim
 	6,  // 3: seam.v1.Policies.policies:type_name -> seam.v1.Policy
-	24, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
+	25, // 4: seam.v1.Ages.spans:type_name -> seam.v1.Ages.Span
 	11, // 5: seam.v1.Pins.pins:type_name -> seam.v1.Pin
 	10, // 6: seam.v1.Pins.cursors:type_name -> seam.v1.Cursor
 	9,  // 7: seam.v1.Pins.cursor_log:type_name -> seam.v1.CursorLog
 	10, // 8: seam.v1.CursorLog.ended:type_name -> seam.v1.Cursor
 	13, // 9: seam.v1.BackupJobs.jobs:type_name -> seam.v1.BackupJob
-	15, // 10: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
-	15, // 11: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
+	16, // 10: seam.v1.BackupJob.full:type_name -> seam.v1.BackupRound
+	16, // 11: seam.v1.BackupJob.changes:type_name -> seam.v1.BackupRound
 	10, // 12: seam.v1.BackupJob.lacking:type_name -> seam.v1.Cursor
-	14, // 13: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
-	0,  // 14: seam.v1.Standby.state:type_name -> seam.v1.Standby.State
-	6,  // 15: seam.v1.Followed.policies:type_name -> seam.v1.Policy
-	6,  // 16: seam.v1.Followed.own_policies:type_name -> seam.v1.Policy
-	11, // 17: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
-	13, // 18: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
-	6,  // 19: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
-	10, // 20: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
-	16, // 21: seam.v1.SystemStatus.standby:type_name -> seam.v1.Standby
-	25, // 22: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 13: seam.v1.BackupJob.encryption:type_name -> seam.v1.Encryption
+	14, // 14: seam.v1.BackupJob.homes:type_name -> seam.v1.Home
+	0,  // 15: seam.v1.Standby.state:type_name -> seam.v1.Standby.State
+	6,  // 16: seam.v1.Followed.policies:type_name -> seam.v1.Policy
+	6,  // 17: seam.v1.Followed.own_policies:type_name -> seam.v1.Policy
+	11, // 18: seam.v1.SystemStatus.pins:type_name -> seam.v1.Pin
+	13, // 19: seam.v1.SystemStatus.backups:type_name -> seam.v1.BackupJob
+	6,  // 20: seam.v1.SystemStatus.policies:type_name -> seam.v1.Policy
+	10, // 21: seam.v1.SystemStatus.cursors:type_name -> seam.v1.Cursor
+	17, // 22: seam.v1.SystemStatus.standby:type_name -> seam.v1.Standby
+	26, // 23: seam.v1.Ages.Span.marks:type_name -> seam.v1.Ages.Mark
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_system_records_proto_init() }
@@ -2300,14 +2390,14 @@ func file_api_seampb_system_records_proto_init() {
 	if File_api_seampb_system_records_proto != nil {
 		return
 	}
-	file_api_seampb_system_records_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_seampb_system_records_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_system_records_proto_rawDesc), len(file_api_seampb_system_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

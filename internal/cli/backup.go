@@ -141,6 +141,9 @@ func (s *session) backup(ctx context.Context, req *seampb.StartBackupRequest, de
 	} else if err != nil {
 		return withExitCode(err)
 	}
+	if jobs.FoundEmpty {
+		fmt.Fprintln(s.err, "warning: the cluster has backed up to this place before, and a node finds it empty; unless it was emptied on purpose, check that it is mounted")
+	}
 	req.To = cmp.Or(jobs.Started, req.To)
 	asked, w := jobs.To(req.To), backupWatch{session: s, nodes: nodes, to: req.To, steps: s.steps()}
 	// The recipients that are printed can restore the time that is. So the full backup for a new one is awaited, whoever has named it.

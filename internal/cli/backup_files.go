@@ -53,6 +53,12 @@ func placeCommand(cmd *cobra.Command, run func(context.Context, *session, backup
 	})
 }
 
+func (s *session) warn(doubts []string) {
+	for _, doubt := range doubts {
+		fmt.Fprintln(s.err, "warning:", doubt)
+	}
+}
+
 // stretchJSON is some times that can all be restored.
 type stretchJSON struct {
 	From stamp `json:"from"`
@@ -69,11 +75,13 @@ func newBackupList() *cobra.Command {
 		Use:   "list PLACE",
 		Short: "List the times that a place can restore",
 	}, func(ctx context.Context, s *session, bucket backup.Bucket, timeline backup.Timeline) error {
-		if fork, err := backup.ReadFork(ctx, bucket); err != nil {
+		reach, err := backup.ReadReach(ctx, bucket, 0)
+		if err != nil {
 			return err
-		} else if fork != 0 {
-			fmt.Fprintf(s.err, "warning: %v\n", fork.Err())
+		} else if reach.Fork != 0 {
+			fmt.Fprintf(s.err, "warning: %v\n", reach.Fork.Err())
 		}
+		s.warn(reach.Doubts)
 		list := []stretchJSON{}
 		if timeline.Latest() == (backup.Name{}) {
 			return s.print(list, "This is a salvage, which has no one time.")
@@ -108,6 +116,11 @@ func newBackupVerify() *cobra.Command {
 		if steps.bar.clear(); err != nil {
 			return err
 		}
+		reach, err := backup.ReadReach(ctx, bucket, timeline.Latest().Timestamp)
+		if err != nil {
+			return err
+		}
+		s.warn(reach.Doubts)
 		encrypted, err := backup.Encrypted(ctx, bucket)
 		if err != nil {
 			return err
@@ -115,6 +128,10 @@ func newBackupVerify() *cobra.Command {
 			fmt.Fprintln(s.err, "warning: the place is not encrypted, so the identity was not used")
 		}
 		result := map[string]any{"ok": true, "encrypted": encrypted, "manifests": len(timeline), "timestamp": stamp(timeline.Latest().Timestamp)}
+		if len(reach.Doubts) > 0 {
+			result["doubts"] = reach.Doubts
+			return s.print(result, "Checked %s, and all their data. Nothing is damaged, but see the warning.", plural(len(timeline), "manifest"))
+		}
 		return s.print(result, "Checked %s, and all the data. Nothing is damaged or missing.", plural(len(timeline), "manifest"))
 	})
 	addIdentity(cmd)

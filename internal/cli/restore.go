@@ -218,6 +218,10 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	if err != nil {
 		return fmt.Errorf("cannot restore from %s: %w", from, err)
 	}
+	s.warn(reach.Doubts)
+	if at != 0 {
+		fmt.Fprintf(s.err, "Restoring the keys as they were at %d (%s).\n", at, clockTime(at))
+	}
 	doubtful := slices.ContainsFunc(image.Outline().Spans, func(s *backup.Span) bool { return s.Doubtful && s.Bounds().Overlaps(keys.Prefix(prefix)) })
 	if doubtful && count.Keys == 0 {
 		return fmt.Errorf("the salvage has no key that begins with %q, but may have lost some: see its report", prefix)
@@ -293,6 +297,7 @@ func (s *session) load(ctx context.Context, send restore.Send, loaders *admin.Lo
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
 		Now: time.Now().UnixNano(), Reached: loaders.Reached, Lead: loaders.Lead, Nodes: loaders, Standby: o.follow,
 	}
+	s.warn(loaders.Doubts)
 	s.warnUnheld(loaders.Hold(ctx))
 	count, err := restore.Run(ctx, cfg)
 	steps.bar.clear()

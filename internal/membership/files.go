@@ -83,6 +83,11 @@ func (s *Saved) Copied(company []string) bool {
 	return s.records.File == copiedFile && (len(s.records.Records) > 1 || len(company) > 0)
 }
 
+// Moved is Copied for any number of nodes, if the folder's release said which files it wrote.
+func (s *Saved) Moved() bool {
+	return s.records.File == copiedFile && s.records.Version >= version.Strict
+}
+
 // Store returns the one that the folder last ran, or 0.
 func (s *Saved) Store() uint64 { return s.records.Store }
 
@@ -148,6 +153,16 @@ func (s *Saved) recordsFor(store uint64) (records []*Record) {
 
 // Save replaces the folder's list of stores.
 func (f Folder) Save(records *Records) error { return writeFile(f.FS, f.Dir, recordsFile, records) }
+
+// ID tells the folder from any copy of it. It is "" where files have no identity.
+func (f Folder) ID() string {
+	dir, err := f.FS.OpenDir(f.Dir)
+	if err != nil {
+		return ""
+	}
+	defer dir.Close()
+	return fileID(dir)
+}
 
 // Bind durably puts the folder in a cluster.
 func (f Folder) Bind(id *Identity) error { return writeFile(f.FS, f.Dir, identityFile, id) }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"hash/crc32"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -12,7 +13,7 @@ import (
 func (n *Node) serveBackups() {
 	others := admin.New(nil, n.clientTLS())
 	n.backups = backupapi.New(backupapi.Config{
-		Addr: n.addr, System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID, Version: n.clusterVersion,
+		Addr: n.addr, System: n.system, Cluster: n.client, Store: n.systemStore, ClusterID: n.clusterID, Version: n.clusterVersion, Folder: n.dataFolder,
 		Directory: n.directory, Nodes: n.addresses, Connect: others.Conn, Logger: n.cfg.Logger,
 	})
 	seampb.RegisterBackupsServer(n.server.ForAdmins(), n.backups)
@@ -21,6 +22,14 @@ func (n *Node) serveBackups() {
 		defer others.Close()
 		n.backups.Run(n.ctx)
 	})
+}
+
+func (n *Node) dataFolder() (home *seampb.Home, copied bool) {
+	in := n.instance.Load()
+	if in == nil || in.folderID == "" {
+		return nil, false
+	}
+	return &seampb.Home{Store: in.id, Folder: crc32.ChecksumIEEE([]byte(in.folderID))}, in.copied
 }
 
 func (n *Node) clusterID() string {

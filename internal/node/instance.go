@@ -43,6 +43,9 @@ type instance struct {
 	store       *store.Running
 	syncCounter *synccounter.File
 	keeper      *farewell.Keeper
+	// folderID tells the store's folder from its copies. copied is set if the last run is known to have been in another.
+	folderID string
+	copied   bool
 	// beforeRelease, if set, runs once the store has closed cleanly, while its folder and its counter are still held.
 	beforeRelease atomic.Pointer[func()]
 	logLock       io.Closer // nil unless the log is elsewhere
@@ -113,6 +116,7 @@ func (n *Node) startInstance() (_ *instance, err error) {
 		return nil, err
 	}
 	in.id, in.keeper = in.store.ID(), farewell.NewKeeper(in.store.Store)
+	in.folderID, in.copied = membership.Folder{FS: cfg.FS, Dir: n.path(storeFolder)}.ID(), saved.Moved()
 	n.claimant.opened(in.store.Incarnation())
 	if saved.Identity() == nil && in.store.Restarted() && len(in.store.Replicas()) == 0 {
 		n.undeclared.Add(&membership.Record{Store: in.id}) // a founder may have let it in as the power failed

@@ -166,7 +166,7 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 			if d.Manifest.Salvage == nil { // a salvage's ID depends on its records
 				d.Manifest.System = systemapi.Trimmed(d.Manifest.System)
 			}
-			d.Lead, d.Fork = int64(l.Lead), int64(l.Fork.Before(d.Manifest.Timestamp))
+			d.Lead, d.Fork, d.Doubts = int64(l.Lead), int64(l.Fork.Before(d.Manifest.Timestamp)), l.Doubts
 		}
 		return nil
 	})

@@ -41,6 +41,7 @@ type Loaders struct {
 	Reached, Fork int64
 	Lead          time.Duration
 	Inexact       bool
+	Doubts        []string
 	// These are the new cluster's.
 	Cluster     string
 	Addresses   []string
@@ -96,7 +97,7 @@ func (c *Client) FindLoaders(ctx context.Context, from string, at int64, identit
 	}
 	l.Manifest, l.at, l.backup, l.Authorities = d.Manifest, d.Manifest.Timestamp, d.Manifest.ID(), d.Authorities
 	l.Reached, l.Fork, l.Lead, l.Inexact = d.Reached, d.Fork, time.Duration(d.Lead), d.Inexact
-	l.base = d.Base
+	l.base, l.Doubts = d.Base, d.Doubts
 	var g errgroup.Group
 	for _, addr := range live {
 		g.Go(func() error {

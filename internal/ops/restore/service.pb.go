@@ -173,7 +173,9 @@ type Description struct {
 	// The time of the full backup on which the outline rests.
 	Base int64 `protobuf:"fixed64,7,opt,name=base,proto3" json:"base,omitempty"`
 	// Of a round: it has the whole state. It has no outline if the place has nothing new.
-	Whole         bool `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Warnings about what the place may lack, or the outline leaves out.
+	Doubts        []string `protobuf:"bytes,20,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Description) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *Description) GetDoubts() []string {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
 }
 
 type SwapRequest struct {
@@ -484,7 +493,7 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x05since\x18\n" +
 	" \x01(\x10R\x05since\x12\x14\n" +
 	"\x05whole\x18\v \x01(\bR\x05whole\x12\x16\n" +
-	"\x06survey\x18\f \x01(\bR\x06surveyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xeb\x01\n" +
+	"\x06survey\x18\f \x01(\bR\x06surveyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x83\x02\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12\x18\n" +
@@ -493,7 +502,8 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x04lead\x18\x05 \x01(\x03R\x04lead\x12\x12\n" +
 	"\x04fork\x18\x06 \x01(\x10R\x04fork\x12\x12\n" +
 	"\x04base\x18\a \x01(\x10R\x04base\x12\x14\n" +
-	"\x05whole\x18\b \x01(\bR\x05whole\"\xa0\x01\n" +
+	"\x05whole\x18\b \x01(\bR\x05whole\x12\x16\n" +
+	"\x06doubts\x18\x14 \x03(\tR\x06doubts\"\xa0\x01\n" +
 	"\vSwapRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\"\n" +
 	"\x03was\x18\x02 \x01(\v2\x10.seam.v1.StandbyR\x03was\x12$\n" +

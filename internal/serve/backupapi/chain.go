@@ -84,6 +84,9 @@ func (r *round) parent() int64 { return cmp.Or(r.behind, r.name.Since) }
 
 // requirePlace makes sure that what this node sees is the cluster's place, and what the other nodes see too.
 func (r *round) requirePlace(ctx context.Context) error {
+	if err := r.requireMount(ctx, r.bucket, r.to, r.mount, r.latestFull); err != nil {
+		return err
+	}
 	switch ours, err := backup.Inspect(ctx, r.bucket, r.cfg.ClusterID()); {
 	case err != nil:
 		return err
@@ -120,6 +123,17 @@ func (r *round) confirm(ctx context.Context, existed bool) error {
 		if !r.name.Full() {
 			r.chain.suspect.Store(false)
 		}
+	}
+	mount, err := r.mountOf(ctx, r.to)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	r.state.mount = mount
+	r.mu.Unlock()
+	// This comes last, so the mount is one that had the manifest.
+	if _, err := r.bucket.Size(ctx, r.name.File()); err != nil {
+		return err
 	}
 	return r.witness(ctx, r.to, r.name.File())
 }

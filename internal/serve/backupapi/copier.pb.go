@@ -305,7 +305,10 @@ type SeeRequest struct {
 	To      string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	File    string                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
 	// First make the place the cluster's, if it is nobody's.
-	Claim         bool `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim bool `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`
+	// These are the job's. The node claims no folder that is on another file system, and lacks that backup.
+	Mount         string `protobuf:"bytes,5,opt,name=mount,proto3" json:"mount,omitempty"`
+	LatestFull    int64  `protobuf:"fixed64,6,opt,name=latest_full,json=latestFull,proto3" json:"latest_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +371,20 @@ func (x *SeeRequest) GetClaim() bool {
 	return false
 }
 
+func (x *SeeRequest) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
+}
+
+func (x *SeeRequest) GetLatestFull() int64 {
+	if x != nil {
+		return x.LatestFull
+	}
+	return 0
+}
+
 type SeeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -404,6 +421,104 @@ func (*SeeResponse) Descriptor() ([]byte, []int) {
 	return file_internal_serve_backupapi_copier_proto_rawDescGZIP(), []int{5}
 }
 
+type IdentifyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyRequest) Reset() {
+	*x = IdentifyRequest{}
+	mi := &file_internal_serve_backupapi_copier_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyRequest) ProtoMessage() {}
+
+func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_serve_backupapi_copier_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
+func (*IdentifyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_serve_backupapi_copier_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IdentifyRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+type IdentifyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is not set where files have no identity.
+	Home *seampb.Home `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	// The folder was a copy when the node started.
+	Copied        bool `protobuf:"varint,2,opt,name=copied,proto3" json:"copied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyResponse) Reset() {
+	*x = IdentifyResponse{}
+	mi := &file_internal_serve_backupapi_copier_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyResponse) ProtoMessage() {}
+
+func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_serve_backupapi_copier_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
+func (*IdentifyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_serve_backupapi_copier_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IdentifyResponse) GetHome() *seampb.Home {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *IdentifyResponse) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
 var File_internal_serve_backupapi_copier_proto protoreflect.FileDescriptor
 
 const file_internal_serve_backupapi_copier_proto_rawDesc = "" +
@@ -430,18 +545,27 @@ const file_internal_serve_backupapi_copier_proto_rawDesc = "" +
 	"\x0fProgressRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"&\n" +
 	"\x10ProgressResponse\x12\x12\n" +
-	"\x04idle\x18\x01 \x01(\x03R\x04idle\"`\n" +
+	"\x04idle\x18\x01 \x01(\x03R\x04idle\"\x97\x01\n" +
 	"\n" +
 	"SeeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\tR\x04file\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\r\n" +
-	"\vSeeResponse2\xda\x01\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\x12\x14\n" +
+	"\x05mount\x18\x05 \x01(\tR\x05mount\x12\x1f\n" +
+	"\vlatest_full\x18\x06 \x01(\x10R\n" +
+	"latestFull\"\r\n" +
+	"\vSeeResponse\"+\n" +
+	"\x0fIdentifyRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"M\n" +
+	"\x10IdentifyResponse\x12!\n" +
+	"\x04home\x18\x01 \x01(\v2\r.seam.v1.HomeR\x04home\x12\x16\n" +
+	"\x06copied\x18\x02 \x01(\bR\x06copied2\xa9\x02\n" +
 	"\x06Copier\x12A\n" +
 	"\x04Copy\x12\x1b.seam.copier.v1.CopyRequest\x1a\x1c.seam.copier.v1.CopyResponse\x12M\n" +
 	"\bProgress\x12\x1f.seam.copier.v1.ProgressRequest\x1a .seam.copier.v1.ProgressResponse\x12>\n" +
-	"\x03See\x12\x1a.seam.copier.v1.SeeRequest\x1a\x1b.seam.copier.v1.SeeResponseB1Z/github.com/seamkv/seam/internal/serve/backupapib\x06proto3"
+	"\x03See\x12\x1a.seam.copier.v1.SeeRequest\x1a\x1b.seam.copier.v1.SeeResponse\x12M\n" +
+	"\bIdentify\x12\x1f.seam.copier.v1.IdentifyRequest\x1a .seam.copier.v1.IdentifyResponseB1Z/github.com/seamkv/seam/internal/serve/backupapib\x06proto3"
 
 var (
 	file_internal_serve_backupapi_copier_proto_rawDescOnce sync.Once
@@ -455,7 +579,7 @@ func file_internal_serve_backupapi_copier_proto_rawDescGZIP() []byte {
 	return file_internal_serve_backupapi_copier_proto_rawDescData
 }
 
-var file_internal_serve_backupapi_copier_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_serve_backupapi_copier_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_serve_backupapi_copier_proto_goTypes = []any{
 	(*CopyRequest)(nil),       // 0: seam.copier.v1.CopyRequest
 	(*CopyResponse)(nil),      // 1: seam.copier.v1.CopyResponse
@@ -463,25 +587,31 @@ var file_internal_serve_backupapi_copier_proto_goTypes = []any{
 	(*ProgressResponse)(nil),  // 3: seam.copier.v1.ProgressResponse
 	(*SeeRequest)(nil),        // 4: seam.copier.v1.SeeRequest
 	(*SeeResponse)(nil),       // 5: seam.copier.v1.SeeResponse
-	(*seampb.Idle)(nil),       // 6: seam.v1.Idle
-	(*seampb.Encryption)(nil), // 7: seam.v1.Encryption
-	(*backup.Span)(nil),       // 8: seam.backup.v1.Span
+	(*IdentifyRequest)(nil),   // 6: seam.copier.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),  // 7: seam.copier.v1.IdentifyResponse
+	(*seampb.Idle)(nil),       // 8: seam.v1.Idle
+	(*seampb.Encryption)(nil), // 9: seam.v1.Encryption
+	(*backup.Span)(nil),       // 10: seam.backup.v1.Span
+	(*seampb.Home)(nil),       // 11: seam.v1.Home
 }
 var file_internal_serve_backupapi_copier_proto_depIdxs = []int32{
-	6, // 0: seam.copier.v1.CopyRequest.idle:type_name -> seam.v1.Idle
-	7, // 1: seam.copier.v1.CopyRequest.encryption:type_name -> seam.v1.Encryption
-	8, // 2: seam.copier.v1.CopyResponse.spans:type_name -> seam.backup.v1.Span
-	0, // 3: seam.copier.v1.Copier.Copy:input_type -> seam.copier.v1.CopyRequest
-	2, // 4: seam.copier.v1.Copier.Progress:input_type -> seam.copier.v1.ProgressRequest
-	4, // 5: seam.copier.v1.Copier.See:input_type -> seam.copier.v1.SeeRequest
-	1, // 6: seam.copier.v1.Copier.Copy:output_type -> seam.copier.v1.CopyResponse
-	3, // 7: seam.copier.v1.Copier.Progress:output_type -> seam.copier.v1.ProgressResponse
-	5, // 8: seam.copier.v1.Copier.See:output_type -> seam.copier.v1.SeeResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8,  // 0: seam.copier.v1.CopyRequest.idle:type_name -> seam.v1.Idle
+	9,  // 1: seam.copier.v1.CopyRequest.encryption:type_name -> seam.v1.Encryption
+	10, // 2: seam.copier.v1.CopyResponse.spans:type_name -> seam.backup.v1.Span
+	11, // 3: seam.copier.v1.IdentifyResponse.home:type_name -> seam.v1.Home
+	0,  // 4: seam.copier.v1.Copier.Copy:input_type -> seam.copier.v1.CopyRequest
+	2,  // 5: seam.copier.v1.Copier.Progress:input_type -> seam.copier.v1.ProgressRequest
+	4,  // 6: seam.copier.v1.Copier.See:input_type -> seam.copier.v1.SeeRequest
+	6,  // 7: seam.copier.v1.Copier.Identify:input_type -> seam.copier.v1.IdentifyRequest
+	1,  // 8: seam.copier.v1.Copier.Copy:output_type -> seam.copier.v1.CopyResponse
+	3,  // 9: seam.copier.v1.Copier.Progress:output_type -> seam.copier.v1.ProgressResponse
+	5,  // 10: seam.copier.v1.Copier.See:output_type -> seam.copier.v1.SeeResponse
+	7,  // 11: seam.copier.v1.Copier.Identify:output_type -> seam.copier.v1.IdentifyResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_serve_backupapi_copier_proto_init() }
@@ -495,7 +625,7 @@ func file_internal_serve_backupapi_copier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_serve_backupapi_copier_proto_rawDesc), len(file_internal_serve_backupapi_copier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

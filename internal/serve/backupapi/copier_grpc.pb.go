@@ -24,6 +24,7 @@ const (
 	Copier_Copy_FullMethodName     = "/seam.copier.v1.Copier/Copy"
 	Copier_Progress_FullMethodName = "/seam.copier.v1.Copier/Progress"
 	Copier_See_FullMethodName      = "/seam.copier.v1.Copier/See"
+	Copier_Identify_FullMethodName = "/seam.copier.v1.Copier/Identify"
 )
 
 // CopierClient is the client API for Copier service.
@@ -37,6 +38,8 @@ type CopierClient interface {
 	Progress(ctx context.Context, in *ProgressRequest, opts ...grpc.CallOption) (*ProgressResponse, error)
 	// See fails with NOT_FOUND unless the node sees a file in a place.
 	See(ctx context.Context, in *SeeRequest, opts ...grpc.CallOption) (*SeeResponse, error)
+	// Identify returns the node's store and data folder.
+	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
 }
 
 type copierClient struct {
@@ -77,6 +80,16 @@ func (c *copierClient) See(ctx context.Context, in *SeeRequest, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *copierClient) Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IdentifyResponse)
+	err := c.cc.Invoke(ctx, Copier_Identify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CopierServer is the server API for Copier service.
 // All implementations must embed UnimplementedCopierServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type CopierServer interface {
 	Progress(context.Context, *ProgressRequest) (*ProgressResponse, error)
 	// See fails with NOT_FOUND unless the node sees a file in a place.
 	See(context.Context, *SeeRequest) (*SeeResponse, error)
+	// Identify returns the node's store and data folder.
+	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
 	mustEmbedUnimplementedCopierServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedCopierServer) Progress(context.Context, *ProgressRequest) (*P
 }
 func (UnimplementedCopierServer) See(context.Context, *SeeRequest) (*SeeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method See not implemented")
+}
+func (UnimplementedCopierServer) Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
 }
 func (UnimplementedCopierServer) mustEmbedUnimplementedCopierServer() {}
 func (UnimplementedCopierServer) testEmbeddedByValue()                {}
@@ -182,6 +200,24 @@ func _Copier_See_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Copier_Identify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IdentifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CopierServer).Identify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Copier_Identify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CopierServer).Identify(ctx, req.(*IdentifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Copier_ServiceDesc is the grpc.ServiceDesc for Copier service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var Copier_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "See",
 			Handler:    _Copier_See_Handler,
+		},
+		{
+			MethodName: "Identify",
+			Handler:    _Copier_Identify_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

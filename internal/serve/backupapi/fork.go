@@ -59,33 +59,38 @@ func (r *round) sign(ctx context.Context, c *system.Copy, m *backup.Manifest) er
 	}
 	previous := r.latest
 	if authors.Forgotten > previous {
-		later, err := backup.ListLater(ctx, r.bucket, previous)
+		later, err := backup.ReadHistory(ctx, r.bucket, previous)
 		if err != nil {
 			return err
-		} else if len(later) > 0 {
-			previous = later[len(later)-1].Timestamp
 		}
+		previous = max(previous, later.Latest())
 	}
 	m.Author, m.Authors = author.Id, authors.Carried(m.Since, previous)
 	m.Authors.Accepted = max(r.accepted, r.latest, 1)
 	return nil
 }
 
-// inQuestion returns the manifests that follow the job's latest. A full backup's place may lack that and any later one, and then all of them are.
-func (r *round) inQuestion(ctx context.Context) ([]backup.Name, error) {
-	names, err := backup.ListLater(ctx, r.bucket, max(r.latest-1, 0))
+// later returns the place's entries after some time.
+func (r *round) later(ctx context.Context, after int64) (backup.History, error) {
+	h, err := backup.ReadHistory(ctx, r.bucket, after)
+	return h.Signed(), err
+}
+
+// inQuestion returns the entries that follow the job's latest. A full backup's place may lack that and any later one, and then all of them are.
+func (r *round) inQuestion(ctx context.Context) (backup.History, error) {
+	names, err := r.later(ctx, max(r.latest-1, 0))
 	switch {
 	case err != nil:
 		return nil, err
 	case r.name.Full() && r.latest != 0 && !slices.ContainsFunc(names, r.isOther):
-		return backup.ListManifests(ctx, r.bucket)
+		return r.later(ctx, 0)
 	case r.name.Timestamp <= r.latest: // a full backup of a time that the changes have reached
 		return nil, nil
 	}
-	return slices.DeleteFunc(names, func(n backup.Name) bool { return n.Timestamp == r.latest }), nil
+	return slices.DeleteFunc(names, func(n backup.Entry) bool { return n.Timestamp == r.latest }), nil
 }
 
-func (r *round) isOther(n backup.Name) bool { return n != r.name }
+func (r *round) isOther(n backup.Entry) bool { return n.Name != r.name }
 
 // requireAlone records a fork, and fails, unless the cluster has written the manifests that no round is known to have accepted.
 func (r *round) requireAlone(ctx context.Context) error {
@@ -111,7 +116,7 @@ func (r *round) requireAlone(ctx context.Context) error {
 	return cmp.Or(max(fork, backup.Fork(q.adopted)).Record(ctx, r.bucket), found.verdict) // an earlier one would be void
 }
 
-func (r *round) accept(names []backup.Name) {
+func (r *round) accept(names backup.History) {
 	for _, n := range names {
 		if r.isOther(n) {
 			r.accepted = max(r.accepted, n.Timestamp)
@@ -129,7 +134,7 @@ type finding struct {
 
 // judge goes back from the last manifest. That the cluster wrote one says nothing of those before it, since its round
 // may then have lost a race. Only what it had accepted before it wrote is settled, and whatever the job's latest follows.
-func (q *inquiry) judge(ctx context.Context, names []backup.Name) (f finding, _ error) {
+func (q *inquiry) judge(ctx context.Context, names backup.History) (f finding, _ error) {
 	for i, n := range slices.Backward(names) {
 		if n.Timestamp <= f.settled {
 			break
@@ -147,7 +152,7 @@ func (q *inquiry) judge(ctx context.Context, names []backup.Name) (f finding, _ 
 			f.stranger, f.verdict = i, cmp.Or(f.verdict, status.Errorf(codes.AlreadyExists, "%s is archived or damaged, and this cluster has no record of it, so a copy may have written it; back up to a new place", n.File()))
 		case unproven:
 			through, _ := q.proof()
-			f.stranger, f.verdict = slices.IndexFunc(names, func(n backup.Name) bool { return n.Timestamp > through }), cmp.Or(f.verdict, needsAdoption(n))
+			f.stranger, f.verdict = slices.IndexFunc(names, func(n backup.Entry) bool { return n.Timestamp > through }), cmp.Or(f.verdict, needsAdoption(n.Name))
 			return f, nil
 		case proven:
 			f.settled = max(f.settled, q.upTo(n, n.Timestamp))
@@ -159,7 +164,7 @@ func (q *inquiry) judge(ctx context.Context, names []backup.Name) (f finding, _ 
 }
 
 // upTo returns how far one of the cluster's manifests settles the place. A job that has a latest judges all that follow it.
-func (q *inquiry) upTo(n backup.Name, settled int64) int64 {
+func (q *inquiry) upTo(n backup.Entry, settled int64) int64 {
 	if q.latest == 0 {
 		return settled
 	} else if n.Timestamp < q.latest {
@@ -171,7 +176,7 @@ func (q *inquiry) upTo(n backup.Name, settled int64) int64 {
 // endsWithOwn spares a new job the listing of a whole place, if the newest manifests settle it. It looks ever further back for those.
 func (r *round) endsWithOwn(ctx context.Context) (bool, error) {
 	for back := time.Minute; r.latest == 0 && back < longestLookBack && int64(back) < r.name.Timestamp; back *= 16 {
-		names, err := backup.ListLater(ctx, r.bucket, r.name.Timestamp-int64(back))
+		names, err := r.later(ctx, r.name.Timestamp-int64(back))
 		if r.moved(); err != nil {
 			return false, err
 		} else if !slices.ContainsFunc(names, r.isOther) {
@@ -193,7 +198,7 @@ func (r *round) endsWithOwn(ctx context.Context) (bool, error) {
 
 const longestLookBack = 7 * 24 * time.Hour
 
-func writtenByACopy(n backup.Name) string {
+func writtenByACopy(n backup.Entry) string {
 	return "a copy of this cluster has written " + n.File() + " there, or this is the copy; back the real one up to a new place"
 }
 
@@ -246,11 +251,13 @@ const (
 )
 
 // originOf also returns what is known of one that is thisCluster's.
-func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, *backup.Manifest, error) {
-	if n == q.name {
+func (q *inquiry) originOf(ctx context.Context, n backup.Entry) (origin, *backup.Manifest, error) {
+	if !q.isOther(n) {
 		return nobody, nil, nil
+	} else if slices.Contains(q.partials, n.Name) {
+		return thisCluster, &backup.Manifest{Since: n.Since}, nil
 	}
-	m, err := backup.ReadHead(ctx, q.bucket, n)
+	m, err := n.Head(ctx, q.bucket)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nobody, nil, nil
@@ -268,7 +275,7 @@ func (q *inquiry) originOf(ctx context.Context, n backup.Name) (origin, *backup.
 			return unproven, nil, err
 		}
 		return proven, nil, nil
-	case q.behind != 0 && n.Timestamp > q.latest && !slices.Contains(q.partials, n) && q.authors.OfPlace(m, q.to):
+	case q.behind != 0 && n.Timestamp > q.latest && q.authors.OfPlace(m, q.to):
 		return aCopy, nil, nil // the author has had rounds that left no manifest, so its times do not tell
 	case q.authors.Of(m) != nil:
 		return thisCluster, m, nil

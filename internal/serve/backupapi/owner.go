@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -41,6 +42,7 @@ type owner struct {
 	ended  chan struct{}
 	audit  auditTrail
 	chain  chainWatch
+	homes  atomic.Pointer[[]*seampb.Home]
 }
 
 // own takes a job, unless its record has changed since it was seen, and returns once it has nothing more to do.
@@ -48,6 +50,8 @@ func (s *Service) own(ctx context.Context, seen *seampb.BackupJob) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	o := &owner{Service: s, to: seen.To, epoch: rand.Uint64() | 1, rounds: map[backup.Name]*round{}, ended: make(chan struct{}, 1)}
+	o.homes.Store(&[]*seampb.Home{s.identify().Home})
+	go o.watchHomes(ctx)
 	for ctx.Err() == nil {
 		switch j, err := o.beat(ctx, seen); {
 		case errors.Is(err, errDeposed), err == nil && !j.Active():
@@ -102,6 +106,7 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 			j.Takeovers++
 		}
 		j.Owner, j.Epoch, j.Beat = o.cfg.Addr, o.epoch, beat
+		settle(j, *o.homes.Load()...)
 		for _, r := range j.Rounds() {
 			if rep, ok := reports[nameOf(j, r)]; ok {
 				rep.record(j, r, now)
@@ -109,6 +114,8 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 		}
 		if j.Active() {
 			c.Schedule(j, now)
+		} else {
+			j.Homes = nil
 		}
 		author, err := noteAuthor(c, j)
 		if err != nil {
@@ -163,6 +170,7 @@ func (o *owner) start(ctx context.Context, name backup.Name, j *seampb.BackupJob
 	ctx, cancel := context.WithCancel(ctx)
 	r := &round{
 		Service: o.Service, to: o.to, encryption: j.Encryption, name: name, epoch: o.epoch, restsOn: []string{backup.Name{Timestamp: j.LatestFull}.File(), j.Parent}, from: j.LatestFull, latest: j.Latest,
+		latestFull: j.LatestFull, mount: j.Mount, troubled: j.Error != "",
 		awaited: j.Latest < j.Wanted, following: j.Follow, unproven: !j.Follow || j.LatestFull == 0, chain: &o.chain, audit: &o.audit, cancel: cancel, movedAt: time.Now(), busy: map[string]int{},
 	}
 	if name.Full() {
@@ -202,6 +210,8 @@ type report struct {
 	err           error
 	// holes are set if it has ended with a partial manifest.
 	holes []keys.Span
+	// mount is the place's, if it has ended with a manifest.
+	mount string
 	// turns is how many nodes could try the place.
 	turns uint32
 }
@@ -229,6 +239,7 @@ func (rep report) record(j *seampb.BackupJob, r *seampb.BackupRound, now int64) 
 		// It would answer a command that came while it ran, so it runs again.
 	case rep.err == nil:
 		j.Finish(r, name.File())
+		j.Mount = rep.mount
 	case code == codes.OutOfRange && r == j.Full:
 		j.Full = nil
 	case code == codes.OutOfRange:

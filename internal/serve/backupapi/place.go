@@ -25,8 +25,12 @@ func (s *Service) open(to string) (backup.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	return limited{b, s.callsTo(to)}, nil
+}
+
+func (s *Service) callsTo(to string) *calls {
 	c, _ := s.calls.LoadOrStore(to, &calls{slots: make(chan struct{}, callsPerPlace), abandoned: map[*call]bool{}})
-	return limited{b, c.(*calls)}, nil
+	return c.(*calls)
 }
 
 // openFor is open for a job's writer.

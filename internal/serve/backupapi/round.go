@@ -21,6 +21,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/client/idle"
 	"github.com/seamkv/seam/internal/kv/system"
@@ -50,8 +51,11 @@ type round struct {
 	epoch uint64
 	// restsOn has the first and the last of the manifests that changes are added to.
 	restsOn []string
-	// from and latest are the times of the job's latest full backup and latest manifest.
-	from, latest int64
+	// from is the time of the full backup that the round is, or rests on. The next three are the job's.
+	from, latest, latestFull int64
+	mount                    string
+	// troubled is set if the job's last try has failed.
+	troubled bool
 	// accepted is the time of the newest manifest that a look has found to be the cluster's.
 	accepted int64
 	// behind is where its job's last whole manifest ends, if partials lie between that and the round. Otherwise it is 0.
@@ -134,9 +138,9 @@ func (r *round) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if partial, err := r.copyAll(ctx, copied, r.awaitRanges); err != nil {
+	if err := r.copyWhatAnswers(ctx, copied); err != nil {
 		return err
-	} else if partial {
+	} else if slices.ContainsFunc(r.spans, (*backup.Span).GetDoubtful) {
 		return r.finishPartial(ctx)
 	}
 	return r.finish(ctx)
@@ -147,32 +151,41 @@ func (r *round) readBounds(ctx context.Context, spans []keys.Span) error {
 	return client.ReadBoundsOf(ctx, r.cfg.Cluster, r.name.Timestamp, spans...)
 }
 
-// copyAll has the keys written that some spans leave out, but for any holes that await finds.
-func (r *round) copyAll(ctx context.Context, copied []*backup.Span, await func(context.Context, []keys.Span) ([]*backup.Span, error)) (partial bool, _ error) {
+// closeIdle finds the keys that the round need not read.
+func (r *round) closeIdle(ctx context.Context) {
 	if !r.name.Full() {
 		tally := client.CloseIdle(ctx, r.cfg.Cluster, keys.Span{}, r.name.Since, r.name.Timestamp)
 		r.idleRuns, r.idleThresholds = tally.Runs(), tally.Thresholds
 	}
-	var busy []keys.Span
-	for _, gap := range backup.Gaps(copied) {
+}
+
+// covered returns the round's spans, in order.
+func (r *round) covered() []*backup.Span {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.SortedFunc(slices.Values(r.spans), func(a, b *backup.Span) int { return bytes.Compare(a.Start, b.Start) })
+}
+
+// unread returns the keys that the round has yet to read.
+func (r *round) unread() (busy []keys.Span) {
+	for _, gap := range backup.Gaps(r.covered()) {
 		busy = append(busy, r.idleRuns.Rest(gap)...)
 	}
-	holes, err := await(ctx, busy)
-	if err != nil {
-		return false, err
-	}
-	copied = append(copied, holes...)
-	slices.SortFunc(copied, func(a, b *backup.Span) int { return bytes.Compare(a.Start, b.Start) })
+	return busy
+}
+
+// copyAll has the keys written that the round's spans leave out.
+func (r *round) copyAll(ctx context.Context) error {
 	nodes := max(len(r.cfg.Nodes()), 1)
-	tasks := r.divide(backup.Gaps(copied), nodes)
-	r.add(copied, 0, len(tasks))
+	tasks := r.divide(backup.Gaps(r.covered()), nodes)
+	r.add(nil, 0, len(tasks))
 	rand.Shuffle(len(tasks), func(i, j int) { tasks[i], tasks[j] = tasks[j], tasks[i] }) // neighbors share their nodes
 	g, tasksCtx := errgroup.WithContext(ctx)
 	g.SetLimit(tasksPerNode * nodes)
 	for _, task := range tasks {
 		g.Go(func() error { return r.copy(tasksCtx, task) })
 	}
-	return len(holes) > 0, g.Wait()
+	return g.Wait()
 }
 
 // divide cuts spans at the bounds of ranges, as far as the node has heard of them. A full backup's task has ranges of one copyset.
@@ -379,12 +392,27 @@ func (r *round) write(ctx context.Context, c *system.Copy) (existed bool, err er
 		return false, err
 	}
 	m.System = slices.DeleteFunc(backedUp(c), func(record *seampb.SystemRecord) bool { return !r.name.Full() && r.audit.has(record.Key) })
-	if err = backup.WriteManifest(ctx, r.bucket, m); errors.Is(err, fs.ErrExist) {
-		return true, nil
+	err = backup.WriteManifest(ctx, r.bucket, m)
+	existed = errors.Is(err, fs.ErrExist)
+	if existed {
+		m, err = backup.ReadHead(ctx, r.bucket, r.name)
 	} else if err == nil && !r.name.Full() {
 		r.audit.note(c.Records, m.Timestamp)
 	}
-	return false, err
+	if existed && backup.Lost(err) { // which the check of the chain then finds
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	return existed, r.writeReceipt(ctx, m, false)
+}
+
+// writeReceipt comes before the look for other writers, so that it is there even if the round has lost a race.
+func (r *round) writeReceipt(ctx context.Context, m *backup.Manifest, partial bool) error {
+	if r.cfg.Version() < version.Five || m.Author == 0 {
+		return nil
+	}
+	return backup.WriteReceipt(ctx, r.bucket, m, partial)
 }
 
 // requestKeep is the node's under c, which may be newer than the store's copy.

@@ -47,6 +47,8 @@ type Config struct {
 	Store     func() (systemapi.Store, error)
 	ClusterID func() string
 	Version   func() version.Version
+	// Folder returns the node's data folder, or nil, and whether that was a copy when the node started.
+	Folder    func() (_ *seampb.Home, copied bool)
 	Directory *directory.Table
 	Nodes     func() []*seampb.Address
 	Connect   func(addr string) (*grpc.ClientConn, error)
@@ -107,7 +109,11 @@ func (s *Service) Run(ctx context.Context) {
 			if _, owned := s.owned.LoadOrStore(j.To, nil); !owned {
 				owners.Go(func() {
 					defer s.owned.Delete(j.To)
-					s.own(ctx, j)
+					if onCopies(j, s.survey(ctx)) {
+						s.pause(ctx, j)
+					} else {
+						s.own(ctx, j)
+					}
 					s.cfg.System.Poll(ctx) // or it would try again by the same copy
 				})
 			}
@@ -164,7 +170,7 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 	if err != nil {
 		return nil, err
 	}
-	aliases, err := s.claim(ctx, req.To, encryption, before)
+	found, err := s.claim(ctx, req.To, encryption, before)
 	if req.Encryption == nil { // the job's own may have changed by the time of the commit
 		encryption = nil
 	}
@@ -185,7 +191,7 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 		if err != nil {
 			return nil, err
 		}
-		c, j := c.JoinBackups(req.To, aliases, req.Follow)
+		c, j := c.JoinBackups(req.To, found.aliases, req.Follow)
 		newRecipient, err := encrypt(j, encryption)
 		if err != nil {
 			return nil, status.Errorf(codes.FailedPrecondition, "cannot back up to %s: %v", req.To, err)
@@ -195,6 +201,7 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 		if !j.Active() {
 			j.Owner, j.Epoch, j.Failed, j.Error = "", 0, false, ""
 		}
+		settle(j, s.identify().Home)
 		if !j.Active() || req.Pin > j.Pin { // one more backup does not shorten what a job under way was promised
 			j.Pin = req.Pin
 		}
@@ -208,10 +215,14 @@ func (s *Service) StartBackup(ctx context.Context, req *seampb.StartBackupReques
 		puts, err := c.PutBackup(j, now)
 		return append(puts, earlier...), classify(err)
 	}))
-	for _, name := range aliases {
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range found.aliases {
 		if jobs.To(name) != nil {
 			jobs.Started = name
 		}
 	}
-	return jobs, err
+	jobs.FoundEmpty = found.empty && before.To(req.To).GetLatestFull() != 0
+	return jobs, nil
 }

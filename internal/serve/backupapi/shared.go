@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -34,6 +33,9 @@ func (s *Service) See(ctx context.Context, req *SeeRequest) (*SeeResponse, error
 		return nil, notRunningIn(req.Cluster)
 	}
 	bucket, err := s.open(req.To)
+	if err == nil && req.Claim {
+		err = s.requireMount(ctx, bucket, req.To, req.Mount, req.LatestFull)
+	}
 	if err == nil && req.Claim {
 		err = backup.Claim(ctx, bucket, req.Cluster)
 	}
@@ -92,7 +94,7 @@ func (s *Service) witness(ctx context.Context, to, file string) error {
 // withProbe runs fn while a place has an empty file whose name is new.
 func withProbe(ctx context.Context, b backup.Bucket, fn func(file string) error) error {
 	file := "probe-" + rand.Text()
-	if err := b.Create(ctx, file, func(io.Writer) error { return nil }); err != nil && !errors.Is(err, fs.ErrExist) { // S3 may have had it twice
+	if err := backup.WriteMark(ctx, b, file); err != nil {
 		return err
 	}
 	defer func() {
@@ -103,33 +105,42 @@ func withProbe(ctx context.Context, b backup.Bucket, fn func(file string) error)
 	return fn(file)
 }
 
-// claim prepares a place for a command, and returns the other names under which it has jobs.
-// If this node alone fails there, it leaves the place to the job's owners.
-func (s *Service) claim(ctx context.Context, to string, e *seampb.Encryption, jobs *seampb.BackupJobs) ([]string, error) {
-	aliases, err := bounded(ctx, placeWithin, func(ctx context.Context) ([]string, error) {
+// A claimed place has the other names under which it has jobs. It is empty if it was not the cluster's.
+type claimed struct {
+	aliases []string
+	empty   bool
+}
+
+// claim prepares a place for a command. If this node alone fails there, it leaves the place to the job's owners.
+func (s *Service) claim(ctx context.Context, to string, e *seampb.Encryption, jobs *seampb.BackupJobs) (claimed, error) {
+	j := jobs.To(to)
+	found, err := bounded(ctx, placeWithin, func(ctx context.Context) (found claimed, _ error) {
 		bucket, err := s.openFor(to, e)
 		if err != nil {
-			return nil, err
+			return found, err
 		}
 		ours, err := backup.Inspect(ctx, bucket, s.cfg.ClusterID())
 		if err != nil {
-			return nil, err
-		} else if j := jobs.To(to); !ours && j.GetFollow() && j.LatestFull != 0 && len(s.others()) == 0 {
-			return nil, s.vacant() // no other node could tell a missing mount from a place that was emptied
+			return found, err
+		} else if err := s.requireMount(ctx, bucket, to, j.GetMount(), j.GetLatestFull()); err != nil {
+			return found, err
+		} else if !ours && j.GetFollow() && j.LatestFull != 0 && len(s.others()) == 0 {
+			return found, s.vacant() // no other node could tell a missing mount from a place that was emptied
 		} else if err := backup.CheckKind(ctx, bucket); err != nil {
-			return nil, err
+			return found, err
 		} else if err := backup.Claim(ctx, bucket, s.cfg.ClusterID()); err != nil || !ours {
-			return nil, err
+			return claimed{empty: err == nil}, err
 		}
-		return s.aliases(ctx, bucket, to, jobs)
+		found.aliases, err = s.aliases(ctx, bucket, to, jobs)
+		return found, err
 	})
 	switch {
-	case err == nil, errors.Is(err, errAliasUnknown), ctx.Err() == nil && !errors.Is(err, backup.ErrTaken) && s.claimedElsewhere(ctx, to):
-		return aliases, nil
+	case err == nil, errors.Is(err, errAliasUnknown), ctx.Err() == nil && !errors.Is(err, backup.ErrTaken) && s.claimedElsewhere(ctx, to, j):
+		return found, nil
 	case errors.Is(err, errNoAnswer):
-		return nil, fmt.Errorf("%w %s", err, s.cfg.Addr)
+		return found, fmt.Errorf("%w %s", err, s.cfg.Addr)
 	}
-	return nil, err
+	return found, err
 }
 
 func (s *Service) vacant() error {
@@ -137,7 +148,7 @@ func (s *Service) vacant() error {
 }
 
 // claimedElsewhere reports whether some other node can claim a place.
-func (s *Service) claimedElsewhere(ctx context.Context, to string) bool {
+func (s *Service) claimedElsewhere(ctx context.Context, to string, j *seampb.BackupJob) bool {
 	ctx, cancel := context.WithTimeout(ctx, aliasWithin)
 	defer cancel()
 	others := s.others()
@@ -145,7 +156,7 @@ func (s *Service) claimedElsewhere(ctx context.Context, to string) bool {
 		return false
 	}
 	_, failures := hedge.First(ctx, len(others), 0, func(ctx context.Context, i int) (*SeeResponse, error) {
-		return nil, s.askToSee(ctx, others[i], &SeeRequest{Cluster: s.cfg.ClusterID(), To: to, File: backup.OwnerFile, Claim: true})
+		return nil, s.askToSee(ctx, others[i], &SeeRequest{Cluster: s.cfg.ClusterID(), To: to, File: backup.OwnerFile, Claim: true, Mount: j.GetMount(), LatestFull: j.GetLatestFull()})
 	})
 	return len(failures) == 0
 }
@@ -207,10 +218,10 @@ func (s *Service) knownAs(ctx context.Context, to string, jobs *seampb.BackupJob
 var errNoAnswer = errors.New("it does not answer")
 
 // bounded stops waiting for a folder, which may hang for good.
-func bounded(ctx context.Context, limit time.Duration, fn func(context.Context) ([]string, error)) ([]string, error) {
+func bounded[T any](ctx context.Context, limit time.Duration, fn func(context.Context) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	var result []string
+	var result T
 	done := make(chan error, 1)
 	go func() {
 		var err error
@@ -221,6 +232,6 @@ func bounded(ctx context.Context, limit time.Duration, fn func(context.Context) 
 	case err := <-done:
 		return result, err
 	case <-ctx.Done():
-		return nil, errNoAnswer
+		return none, errNoAnswer
 	}
 }

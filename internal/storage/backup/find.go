@@ -38,7 +38,11 @@ func (t Timeline) offer(err error) error {
 	if len(t) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w; to give up the later writes, pass --at %s", err, describeTime(t.Latest().Timestamp))
+	return offer(err, t.Latest().Timestamp)
+}
+
+func offer(err error, at int64) error {
+	return fmt.Errorf("%w; to give up the later writes, pass --at %s", err, describeTime(at))
 }
 
 // find goes round a manifest that is lost, if other manifests hold the same time.

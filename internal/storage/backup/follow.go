@@ -43,16 +43,12 @@ func (t Tail) Reach(ctx context.Context, at int64) (r Reach, err error) {
 		r.Latest = t.Latest()
 		return r, err
 	}
-	if last, found := Timeline(t.names).Ending(at); found {
-		err = requireNoRival(ctx, t.bucket, t.names, last)
+	h, err := ReadHistory(ctx, t.bucket, max(t.since-1, 0))
+	if err != nil || len(h.Manifests()) == 0 {
+		return r, cmp.Or(err, fmt.Errorf("its backups were deleted while they were read: %w", ErrAway))
 	}
-	if found, ok := errors.AsType[*Rivals](err); ok {
-		fork := cmp.Or(found.Fork, Fork(t.since))
-		r.Fork, err = min(fork, cmp.Or(r.Fork, fork)), nil
-	}
-	if err == nil {
-		err = r.survey(ctx, t.bucket, t.names)
-	}
+	r, err = h.reach(ctx, t.bucket)
+	r.Latest = t.Latest()
 	return r, err
 }
 

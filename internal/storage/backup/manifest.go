@@ -62,7 +62,7 @@ func (m *Manifest) requireFiles(ctx context.Context, b Bucket) error {
 	return inGroups(slices.Compact(files), func(file string) (int64, error) {
 		size, err := b.Size(ctx, file)
 		if errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("the file %s was written, and is missing", file)
+			err = fmt.Errorf("the file %s was written, and is missing: %w", file, fs.ErrNotExist)
 		}
 		return size, err
 	}, func(int64) error { return nil })

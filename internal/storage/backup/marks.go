@@ -92,16 +92,17 @@ func Adopted(ctx context.Context, b Bucket) (latest int64, _ error) {
 	if latest == 0 || err != nil {
 		return 0, err
 	}
-	names, err := ListManifests(ctx, b)
-	for i, n := range slices.Backward(slices.DeleteFunc(names, func(n Name) bool { return n.Timestamp > latest })) {
-		switch m, err := ReadHead(ctx, b, n); {
+	h, err := ReadHistory(ctx, b, 0)
+	h = slices.DeleteFunc(h.Signed(), func(e Entry) bool { return e.Timestamp > latest })
+	for i, e := range slices.Backward(h) {
+		switch m, err := e.Head(ctx, b); {
 		case err != nil && (errors.Is(err, ErrAway) || ctx.Err() != nil):
 			return 0, err
 		case Lost(err) && !errors.Is(err, ErrWithheld):
 		case err != nil, m.Author == 0: // an old one may have been archived
 			return latest, nil
 		default:
-			latest = min(latest, int64(ForkBefore(names[:i], names[i:i+1])))
+			latest = min(latest, int64(ForkBefore(h[:i], h[i:i+1])))
 		}
 	}
 	return latest, err

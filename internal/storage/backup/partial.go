@@ -6,7 +6,6 @@ package backup
 import (
 	"context"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"github.com/seamkv/seam/internal/base/keys"
@@ -42,8 +41,8 @@ func ReadPartial(ctx context.Context, b Bucket, n Name) (*Manifest, error) {
 }
 
 func listPartials(ctx context.Context, b Bucket, after int64) ([]Name, error) {
-	files, err := b.Survey(ctx, partialPrefix, partialPrefix+justBefore(after+1))
-	return namesAmong(slices.Collect(maps.Keys(files)), partialPrefix), err
+	files, err := listLater(ctx, b, partialPrefix, after)
+	return namesAmong(files, partialPrefix), err
 }
 
 // PartialsBetween returns those that lead from one time to another, in order. It goes back from the later, so it
@@ -70,23 +69,32 @@ func FindSpan(ctx context.Context, b Bucket, at int64, span keys.Span) (*Image, 
 	if err != nil || im.at == 0 {
 		return Find(ctx, b, at)
 	}
-	partials, err := listPartials(ctx, b, im.at)
+	later, err := ReadHistory(ctx, b, im.at)
 	if err != nil {
 		return nil, err
 	}
+	if i := slices.IndexFunc(later, func(e Entry) bool { return !e.partial && !e.inPart() }); i >= 0 { // the place has gone on meanwhile
+		later = later[:i]
+	}
 	next := map[int64][]Name{}
-	for _, n := range partials {
-		next[n.Since] = append(next[n.Since], n)
+	for _, e := range later {
+		next[e.Since] = append(next[e.Since], e.Name)
 	}
 	for len(next[im.at]) == 1 && (at == 0 || im.at < at) {
 		m, err := ReadPartial(ctx, b, next[im.at][0])
-		if err != nil {
+		if Lost(err) {
+			return nil, offer(err, im.at)
+		} else if err != nil {
 			return nil, err
 		} else if m.Cluster == im.base.Cluster && slices.ContainsFunc(m.Holes(), span.Overlaps) {
 			break
 		} else if err := im.extend(m); err != nil {
 			return nil, err
 		}
+	}
+	// One that begins at a time which no manifest has reached shows a loss, even without a receipt.
+	if i := slices.IndexFunc(later, func(e Entry) bool { return e.Since > im.at }); at == 0 && i >= 0 && len(next[im.at]) == 0 {
+		return nil, offer(&Break{later[i].Since, later.Latest()}, im.at)
 	}
 	if at > im.at {
 		return Find(ctx, b, at)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -29,15 +30,19 @@ func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error)
 	}
 	// The newest goes first and the data last, so that whatever is left at any moment is whole.
 	for _, n := range slices.Backward(plan.unneeded) {
-		if err := remove(n.File()); err != nil {
-			return deleted, err
+		for _, file := range []string{plan.receipts[n], n.File()} {
+			if file == "" {
+				continue
+			} else if err := remove(file); err != nil {
+				return deleted, err
+			}
+			deleted++
 		}
-		deleted++
 	}
 	// The files of later times are most of a place, and none of them can go.
 	var files []string
 	last := slices.MaxFunc(append(slices.Clone(plan.unneeded), plan.oldest), Name.compare)
-	for _, prefix := range []string{partialPrefix, dataPrefix, manifestPrefix} {
+	for _, prefix := range []string{receiptPrefix, partialPrefix, dataPrefix, manifestPrefix} {
 		some, err := b.First(ctx, prefix, prefix+justBefore(last.Timestamp+1), math.MaxInt)
 		if files = append(files, some...); err != nil {
 			return deleted, err
@@ -48,10 +53,8 @@ func Prune(ctx context.Context, b Bucket, keepFrom int64) (deleted int, _ error)
 		if n, _, ok := nameIn(file, partialPrefix); ok {
 			return n.compare(plan.oldest) >= 0
 		}
-		n, rest, ok := nameIn(file, dataPrefix)
-		if !ok {
-			n, rest, ok = nameIn(file, manifestPrefix) // whose writer was killed
-		}
+		kind, _, _ := strings.Cut(file, "-")
+		n, rest, ok := nameIn(file, kind+"-") // a manifest has a rest if its writer was killed
 		_, named := slices.BinarySearchFunc(left, n, Name.compare)
 		_, unneeded := slices.BinarySearchFunc(plan.unneeded, n, Name.compare)
 		return !ok || rest == "" || named || !unneeded && n.compare(plan.oldest) >= 0
@@ -78,6 +81,7 @@ const deletesAtOnce = 64
 type prunePlan struct {
 	oldest   Name
 	unneeded []Name
+	receipts map[Name]string
 }
 
 // checkedPlan comes from a listing that was made after the checks, which may take hours.
@@ -110,14 +114,17 @@ func checkedPlan(ctx context.Context, b Bucket, keepFrom int64) (prunePlan, erro
 }
 
 func planPrune(ctx context.Context, b Bucket, keepFrom int64) (plan prunePlan, _ error) {
-	names, err := ListManifests(ctx, b)
+	h, err := ReadHistory(ctx, b, 0)
 	if err != nil {
 		return plan, err
 	}
+	names := h.Manifests()
 	t := timelineOf(names)
 	if len(t) == 0 {
 		return plan, noManifest{len(names)}
-	} else if broken := t.breakBefore(names, names[len(names)-1].Timestamp); broken != nil {
+	} else if broken, err := t.lastBreak(ctx, b, names); err != nil {
+		return plan, err
+	} else if broken != nil {
 		return plan, broken
 	}
 	held, err := EarliestHeld(ctx, b)
@@ -137,8 +144,15 @@ func planPrune(ctx context.Context, b Bucket, keepFrom int64) (plan prunePlan, _
 			plan.oldest = bases[n]
 		}
 	}
-	if err := requireNoRival(ctx, b, names, plan.oldest); err != nil {
+	v, err := h.judge(ctx, b)
+	if err := cmp.Or(err, v.before(plan.oldest.Timestamp)); err != nil {
 		return plan, err
+	}
+	plan.receipts = map[Name]string{}
+	for _, e := range h {
+		if e.receipt != nil {
+			plan.receipts[e.Name] = e.receipt.file()
+		}
 	}
 	plan.unneeded = slices.DeleteFunc(names, func(n Name) bool {
 		if base, linked := bases[n]; linked {

@@ -3,7 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"math"
 	"time"
 )
 
@@ -21,22 +22,73 @@ type Reach struct {
 	// Lead is how far the cluster's time was then ahead of the place's clock.
 	Lead time.Duration
 	Fork Fork
+	// Doubts are warnings about what the restore has not seen, or leaves out.
+	Doubts []string
 }
 
 // ReadReach is for a restore of a time, or of the latest if that is 0.
 func ReadReach(ctx context.Context, b Bucket, at int64) (r Reach, _ error) {
-	names, err := ListManifests(ctx, b)
-	if err != nil || len(names) == 0 {
+	h, err := ReadHistory(ctx, b, 0)
+	if err != nil || len(h.Manifests()) == 0 {
 		return r, err
 	}
-	if r.Fork, err = forkAround(ctx, b, names, cmp.Or(at, names[len(names)-1].Timestamp)); err != nil {
+	r, err = h.reach(ctx, b)
+	r.Fork = r.Fork.Before(cmp.Or(at, math.MaxInt64))
+	if err != nil || at != 0 && at < h.latestWhole() {
 		return r, err
 	}
-	err = r.survey(ctx, b, names)
+	if last := h[len(h)-1]; last.inPart() && at < last.Timestamp {
+		r.Doubts = append(r.Doubts, fmt.Sprintf("some ranges had no majority, and the place has the others' writes through %s: restore their prefixes to get those", describeTime(last.Timestamp)))
+	}
+	strays, err := h.strayData(ctx, b)
+	r.Doubts = append(r.Doubts, strays...)
 	return r, err
 }
 
-// survey sets all but the fork. names end with the place's newest.
+// reach takes a history that ends with the place's newest entry, and has a whole manifest.
+func (h History) reach(ctx context.Context, b Bucket) (r Reach, _ error) {
+	recorded, err := ReadFork(ctx, b)
+	if err != nil {
+		return r, err
+	}
+	v, err := h.judge(ctx, b)
+	if err != nil {
+		return r, err
+	}
+	r.Fork = recorded
+	if v.rivals != nil {
+		r.Fork = min(v.rivals.Fork, cmp.Or(recorded, v.rivals.Fork))
+	}
+	if v.doubt != "" {
+		r.Doubts = []string{v.doubt}
+	}
+	err = r.survey(ctx, b, h.Manifests())
+	return r, err
+}
+
+// strayData returns a warning if the place has data that is later than every entry. If its cluster writes receipts, that
+// is a round's which is under way or was cut off, unless it begins at a time which is missing too.
+func (h History) strayData(ctx context.Context, b Bucket) ([]string, error) {
+	files, err := listLater(ctx, b, dataPrefix, h.Latest())
+	if err != nil {
+		return nil, err
+	}
+	var latest Name
+	for _, file := range files {
+		if n, _, ok := nameIn(file, dataPrefix); ok && n.compare(latest) > 0 {
+			latest = n
+		}
+	}
+	if latest.Timestamp == 0 || h[len(h)-1].receipt != nil && latest.Since <= h.Latest() {
+		return nil, nil
+	}
+	if later, err := ReadHistory(ctx, b, h.Latest()); err != nil || len(later) > 0 { // the place has gone on since it was listed
+		return nil, err
+	}
+	return []string{fmt.Sprintf("the place has data of a later backup, through %s, with no manifest: either that is lost, or the backup has not finished", describeTime(latest.Timestamp))}, nil
+}
+
+// survey sets Latest and Lead. names end with the place's newest.
 func (r *Reach) survey(ctx context.Context, b Bucket, names []Name) error {
 	names = names[max(len(names)-leadSamples, 0):]
 	files, err := b.Survey(ctx, manifestPrefix, manifestPrefix+justBefore(names[0].Timestamp))
@@ -50,17 +102,4 @@ func (r *Reach) survey(ctx context.Context, b Bucket, names []Name) error {
 		}
 	}
 	return nil
-}
-
-// forkAround returns the place's recorded fork, or an earlier one that the manifests around a time show.
-func forkAround(ctx context.Context, b Bucket, names []Name, at int64) (Fork, error) {
-	recorded, err := ReadFork(ctx, b)
-	if t := timelineOf(names); err == nil && t.covers(at) {
-		chain, _ := t.chain(at)
-		err = requireNoRival(ctx, b, names, chain[len(chain)-1])
-	}
-	if found, ok := errors.AsType[*Rivals](err); ok {
-		return min(found.Fork, cmp.Or(recorded, found.Fork)), nil
-	}
-	return recorded, err
 }

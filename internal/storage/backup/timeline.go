@@ -40,7 +40,8 @@ func ReadTimelineAndBreak(ctx context.Context, b Bucket) (Timeline, *Break, erro
 		return nil, nil, err
 	}
 	if t := timelineOf(names); len(t) > 0 {
-		return t, t.breakBefore(names, names[len(names)-1].Timestamp), nil
+		broken, err := t.lastBreak(ctx, b, names)
+		return t, broken, err
 	}
 	files, err := b.List(ctx, "")
 	if err != nil {
@@ -58,7 +59,19 @@ type Break struct {
 func (*Break) Unwrap() error { return fs.ErrNotExist }
 
 func (b *Break) Error() string {
+	if b.Missing == b.Through {
+		return fmt.Sprintf("the manifest that ends at %s is missing, so that time cannot be restored", describeTime(b.Missing))
+	}
 	return fmt.Sprintf("the manifest that ends at %d is missing, so the times from there through %s cannot be restored", b.Missing, describeTime(b.Through))
+}
+
+// lastBreak returns nil if the timeline reaches the newest time that a place has had.
+func (t Timeline) lastBreak(ctx context.Context, b Bucket, names []Name) (*Break, error) {
+	newest := names[len(names)-1].Timestamp
+	if broken := t.breakBefore(names, newest); broken != nil {
+		return broken, nil
+	}
+	return LostAfter(ctx, b, newest)
 }
 
 // breakBefore returns nil if a time at which some manifest ends is in the timeline. names has those that are cut off too.

@@ -22,23 +22,30 @@ func check(ctx context.Context, b Bucket, n Name, read func(context.Context, Buc
 	return m, inGroups(m.Spans, func(s *Span) (bool, error) { return true, Verify(ctx, b, s) }, func(bool) error { return nil })
 }
 
-// VerifyPlace reads every byte of a place's backups, and returns their timeline. It may run beside a backup or a prune.
+// VerifyPlace reads every byte of a place's backups, and returns the names of the manifests, of which the partial ones are last. It may run beside a backup or a prune.
 func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) (checked Timeline, _ error) {
 	t, err := ReadTimeline(ctx, b)
 	if err != nil {
 		return nil, err
 	}
+	partials, err := listPartials(ctx, b, t.Latest().Timestamp)
+	if err != nil {
+		return nil, err
+	}
+	whole := t.Latest().Timestamp
+	t = append(t, partials...)
 	encrypted, err := Encrypted(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	var first, last *Manifest
+	var first *Manifest
 	done := 0
 	progress(done, len(t))
 	err = inGroups(t, func(n Name) (*Manifest, error) {
-		m, err := check(ctx, b, n, ReadNamed)
+		file := Entry{Name: n, whole: n.Timestamp <= whole}.File()
+		m, err := check(ctx, b, n, func(ctx context.Context, b Bucket, n Name) (*Manifest, error) { return readManifest(ctx, b, file, n) })
 		if errors.Is(err, fs.ErrNotExist) {
-			if listed, err := b.List(ctx, n.File()); err == nil && !slices.Contains(listed, n.File()) {
+			if listed, err := b.List(ctx, file); err == nil && !slices.Contains(listed, file) {
 				return nil, nil // it was pruned, or else it shows below
 			}
 		}
@@ -55,10 +62,8 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 			first = m
 		} else if err := sameCluster(first, m); err != nil {
 			return err
-		} else if rivals(last, m) {
-			return &Rivals{A: last.Name(), B: m.Name()}
 		}
-		checked, last = append(checked, m.Name()), m
+		checked = append(checked, m.Name())
 		return nil
 	})
 	if err != nil {
@@ -72,25 +77,33 @@ func VerifyPlace(ctx context.Context, b Bucket, progress func(done, total int)) 
 	} else if err != nil && !Lost(err) {
 		return nil, err
 	}
-	// A listing is of no one moment, so a break must show in two.
-	if err = firstBreak(ctx, b); Lost(err) {
-		err = firstBreak(ctx, b)
+	// A listing is of no one moment, so a loss must show in two.
+	if err = checkHistory(ctx, b); Lost(err) {
+		err = checkHistory(ctx, b)
 	}
-	if err != nil {
-		return checked, err
-	}
-	return checked, cmp.Or(requireNoBranch(ctx, b, checked, last.Timestamp), requireNoFork(ctx, b))
+	return checked, cmp.Or(err, requireNoFork(ctx, b))
 }
 
-func firstBreak(ctx context.Context, b Bucket) error {
-	names, err := ListManifests(ctx, b)
+// checkHistory fails if a place has lost a manifest, or has two histories.
+func checkHistory(ctx context.Context, b Bucket) error {
+	h, err := ReadHistory(ctx, b, 0)
+	if err != nil {
+		return err
+	}
+	names, whole := h.Manifests(), h.latestWhole()
+	for _, e := range h {
+		if e.inPart() && !e.gone() && e.Timestamp > whole {
+			names = append(names, e.Name)
+		}
+	}
 	t := timelineOf(names)
 	for _, n := range slices.Backward(names) {
-		if broken := t.breakBefore(names, n.Since); err == nil && broken != nil && !n.Full() {
+		if broken := t.breakBefore(names, n.Since); broken != nil && !n.Full() {
 			return &Break{broken.Missing, n.Timestamp}
 		}
 	}
-	return err
+	v, err := h.judge(ctx, b)
+	return cmp.Or(err, v.before(h.Latest()), h.firstLost())
 }
 
 // An Auditor finds the files that a job's backups have lost. It reads each manifest once, and one byte of each data file.
@@ -205,18 +218,6 @@ func (a *Auditor) try(ctx context.Context, b Bucket, q Audit, n Name, states map
 	a.sound.Store(n, states)
 	return nil
 }
-
-// ListLater returns the manifests that end after a time.
-func ListLater(ctx context.Context, b Bucket, after int64) ([]Name, error) {
-	if after == 0 { // a survey would look at each file
-		return ListManifests(ctx, b)
-	}
-	files, err := b.Survey(ctx, manifestPrefix, manifestPrefix+justBefore(after+1))
-	return manifestsAmong(slices.Collect(maps.Keys(files))), err
-}
-
-// justBefore sorts before the names of a time, and after those of all earlier ones.
-func justBefore(ts int64) string { return fmt.Sprintf("%019d", ts) }
 
 // sizeWith returns the size of a data file that has just these spans.
 func sizeWith(spans []*Span) int64 {
