@@ -12,7 +12,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -62,9 +62,7 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 	at, err := r.snapshot(ctx, rest)
 	if err != nil {
 		return Result{}, err
-	} else if err := backup.ClaimKind(ctx, r.Place); err != nil {
-		return Result{}, fmt.Errorf("cannot write to the place: %w", err)
-	} else if err := backup.WriteMark(ctx, r.Place, placeMark); err != nil {
+	} else if err := r.claim(ctx); err != nil {
 		return Result{}, fmt.Errorf("cannot write to the place: %w", err)
 	}
 	result := Result{Timestamp: at}
@@ -72,11 +70,8 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 	parts.SetLimit(partsAtOnce)
 	for more := true; more && err == nil; {
 		var part []client.Item
-		// Once the history is gone, a later snapshot still has every key that has not been written since.
-		if part, more, err = r.read(ctx, rest, at, result.Timestamp); errors.Is(err, client.ErrTooOld) {
-			at, err = r.snapshot(ctx, rest)
-			at, more = max(at, result.Timestamp), true
-		} else if len(part) > 0 {
+		part, more, err = r.read(ctx, rest, &at, result.Timestamp)
+		if len(part) > 0 {
 			parts.Go(func() error { return r.move(ctx, part, result.Timestamp) })
 			if rest.Start, result.Keys = spanOf(part).End, result.Keys+int64(len(part)); r.Progress != nil {
 				r.Progress(result.Keys)
@@ -87,6 +82,16 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 		return result, failed
 	}
 	return result, err
+}
+
+// claim leaves no mark in a place of the other kind.
+func (r Run) claim(ctx context.Context) error {
+	if err := backup.CheckKind(ctx, r.Place); err != nil {
+		return err
+	} else if err := backup.WriteMark(ctx, r.Place, placeMark); err != nil {
+		return err
+	}
+	return backup.ClaimKind(ctx, r.Place)
 }
 
 func limiterOf(perSecond int) *rate.Limiter {
@@ -103,7 +108,7 @@ func (r Run) snapshot(ctx context.Context, span keys.Span) (int64, error) {
 }
 
 // read returns the first part of a span, less the keys that were put after some time. It asks for little at once, so that no node is busy for long.
-func (r Run) read(ctx context.Context, span keys.Span, at, through int64) (part []client.Item, more bool, _ error) {
+func (r Run) read(ctx context.Context, span keys.Span, at *int64, through int64) (part []client.Item, more bool, _ error) {
 	room := partBytes
 	if r.PartBytes != 0 {
 		room = r.PartBytes
@@ -113,7 +118,7 @@ func (r Run) read(ctx context.Context, span keys.Span, at, through int64) (part 
 			return nil, false, cmp.Or(ctx.Err(), context.DeadlineExceeded)
 		}
 		count = 0
-		for item, err := range r.Client.Iterate(ctx, span.Start, span.End, client.AtConfirmed(at), client.Limit(pieceKeys)) {
+		for item, err := range r.items(ctx, span, at) {
 			if err != nil {
 				return nil, false, err
 			} else if room <= 0 {
@@ -126,6 +131,28 @@ func (r Run) read(ctx context.Context, span keys.Span, at, through int64) (part 
 		span.Start = keys.Next(span.Start)
 	}
 	return part, false, nil
+}
+
+// items yields a piece of a span. Once the history is gone it goes on from a later snapshot, which still has every key that has not been written since.
+func (r Run) items(ctx context.Context, span keys.Span, at *int64) iter.Seq2[client.Item, error] {
+	return func(yield func(client.Item, error) bool) {
+		for left, again := pieceKeys, true; again && left > 0; {
+			again = false
+			for item, err := range r.Client.Iterate(ctx, span.Start, span.End, client.AtConfirmed(*at), client.Limit(left)) {
+				if errors.Is(err, client.ErrTooOld) {
+					var later int64
+					later, err = r.snapshot(ctx, span)
+					*at, again = max(*at, later), err == nil
+				}
+				if again {
+					break
+				} else if !yield(item, err) || err != nil {
+					return
+				}
+				span.Start, left = keys.Next(item.Key), left-1
+			}
+		}
+	}
 }
 
 func spanOf(items []client.Item) keys.Span {
@@ -165,8 +192,7 @@ func (r Run) save(ctx context.Context, part []client.Item, at int64) error {
 		}
 		return nil
 	})
-	// The name is new, so it is taken only if S3 had the request twice. What it holds is checked either way.
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	if err != nil {
 		return fmt.Errorf("cannot write to the place: %w", err)
 	}
 	if err := r.readBack(ctx, file, part); err != nil {

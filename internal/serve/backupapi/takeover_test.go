@@ -11,6 +11,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/serve/systemapi"
@@ -70,7 +71,7 @@ func TestFirstBackupGivesWayToALaterOne(t *testing.T) {
 
 func roundIn(cluster clusterWith, name backup.Name) *round {
 	keyspace := systemapi.New(systemapi.Config{Cluster: cluster, FS: vfs.NewMem(), Store: func() (systemapi.Store, error) { return nil, nil }})
-	s := New(Config{System: keyspace, ClusterID: func() string { return "c" }, Nodes: func() []*seampb.Address { return nil }})
+	s := New(Config{System: keyspace, ClusterID: func() string { return "c" }, Version: func() version.Version { return version.Newest }, Nodes: func() []*seampb.Address { return nil }})
 	s.cfg.Store = func() (systemapi.Store, error) { return defaultStore{}, nil }
 	return &round{Service: s, to: "/p", name: name, epoch: 1, latest: name.Since, bucket: backup.InMemory(), chain: new(chainWatch)}
 }

@@ -22,6 +22,7 @@ import (
 // An error about a missing file wraps fs.ErrNotExist.
 type Bucket interface {
 	// Create gives a name to what write writes, once all of that is durable. If the name is taken, the error wraps fs.ErrExist.
+	// It never does so for the call's own file, however often a request is delivered.
 	Create(ctx context.Context, name string, write func(io.Writer) error) error
 	// ReadAt fills p. If the file is too short, the error wraps io.ErrUnexpectedEOF.
 	ReadAt(ctx context.Context, name string, p []byte, offset int64) error

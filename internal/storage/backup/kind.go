@@ -13,10 +13,13 @@ import (
 // EncryptedFile marks an encrypted place. Its files say the same, so it can be made again.
 const EncryptedFile = "encrypted"
 
+// clearFile marks any other, so that an encrypting writer gives way even before the first file is there.
+const clearFile = "clear"
+
 // These wrap ErrTaken.
 var (
 	ErrEncrypted = fmt.Errorf("it is encrypted, and takes no clear text without --encrypt-to, %w or give that", ErrTaken)
-	ErrClear     = fmt.Errorf("it holds files that are not encrypted, %w for encrypted ones", ErrTaken)
+	ErrClear     = fmt.Errorf("it is used for files that are not encrypted, %w for encrypted ones", ErrTaken)
 )
 
 // CheckKind fails unless a place may take files as the bucket would write them. It writes nothing.
@@ -33,14 +36,36 @@ func CheckKind(ctx context.Context, b Bucket) error {
 	return ErrClear
 }
 
-// ClaimKind is CheckKind for a writer that is about to begin.
+// ClaimKind is CheckKind for a writer that is about to begin. It leaves its own mark before it looks for the other, so of two that race, one sees the other.
 func ClaimKind(ctx context.Context, b Bucket) error {
-	if err := CheckKind(ctx, b); err != nil || !b.Keys().Encrypts() {
-		return err
-	} else if _, err := b.Size(ctx, EncryptedFile); !errors.Is(err, fs.ErrNotExist) {
+	own, other, refusal := clearFile, EncryptedFile, ErrEncrypted
+	if b.Keys().Encrypts() {
+		own, other, refusal = other, own, ErrClear
+	}
+	if err := CheckKind(ctx, b); err != nil {
 		return err
 	}
-	return WriteMark(ctx, b, EncryptedFile)
+	marked, err := hasMark(ctx, b, own)
+	if err == nil && !marked {
+		err = WriteMark(ctx, b, own)
+	}
+	if err != nil {
+		return err
+	} else if raced, err := hasMark(ctx, b, other); !raced {
+		return err
+	}
+	return refusal
+}
+
+func hasMark(ctx context.Context, b Bucket, file string) (bool, error) {
+	switch _, err := b.Size(ctx, file); {
+	case err == nil, errors.Is(err, ErrWithheld):
+		return true, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	default:
+		return false, err
+	}
 }
 
 // samples is how many files of each sort are tried, since some may be damaged, archived, denied or unfinished.
@@ -53,10 +78,10 @@ func Encrypted(ctx context.Context, b Bucket) (bool, error) {
 }
 
 func kindOf(ctx context.Context, b Bucket) (encrypted, known bool, _ error) {
-	if _, err := b.Size(ctx, EncryptedFile); err == nil || errors.Is(err, ErrWithheld) {
-		return true, true, nil
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return false, false, err
+	for _, mark := range []string{EncryptedFile, clearFile} {
+		if marked, err := hasMark(ctx, b, mark); marked || err != nil {
+			return marked && mark == EncryptedFile, marked, err
+		}
 	}
 	for _, prefix := range []string{manifestPrefix, dataPrefix, salvageName + "-", "archive-"} {
 		files, err := b.First(ctx, prefix, prefix+"~", samples)

@@ -246,9 +246,18 @@ func mayPass(refusal minio.ErrorResponse, err error) bool {
 	switch refusal.StatusCode {
 	case 0:
 		return !errors.As(err, new(*tls.CertificateVerificationError)) && !errors.Is(err, context.Canceled)
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, statusClientClosed:
 		return true
 	}
 	return refusal.StatusCode >= 500 && refusal.StatusCode != http.StatusNotImplemented ||
-		slices.Contains([]string{"RequestTimeout", "IncompleteBody", "SlowDown", "InternalError"}, refusal.Code)
+		slices.Contains(passingCodes, refusal.Code)
+}
+
+// statusClientClosed is how some proxies say that a request has timed out.
+const statusClientClosed = 499
+
+// passingCodes are those after which the library tries again too. An expired token is renewed for the next request.
+var passingCodes = []string{
+	"RequestError", "RequestTimeout", "IncompleteBody", "InternalError", "SlowDown", "SlowDownRead", "SlowDownWrite",
+	"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "ExpiredToken", "ExpiredTokenException",
 }

@@ -50,6 +50,8 @@ type upload struct {
 	name  string
 	held  []byte
 	large bool
+	// sent counts the bytes before those that are held.
+	sent int64
 	// id is set while S3 has parts that belong to no file yet.
 	id    string
 	parts []minio.CompletePart
@@ -69,6 +71,7 @@ func (u *upload) Write(p []byte) (written int, _ error) {
 			if err := u.sendPart(); err != nil {
 				return written, err
 			}
+			u.sent, u.held = u.sent+partBytes, u.held[:0]
 		}
 		n := min(len(p)-written, partBytes-len(u.held))
 		if len(u.held)+n > cap(u.held) {
@@ -95,7 +98,7 @@ func (u *upload) sendPart() (err error) {
 	number := len(u.parts) + 1
 	part, err := u.client.PutObjectPart(ctx, u.bucket, u.key(u.name), u.id, number, bytes.NewReader(u.held), int64(len(u.held)),
 		minio.PutObjectPartOptions{Md5Base64: u.checksum(), DisableContentSha256: true})
-	u.parts, u.held = append(u.parts, minio.CompletePart{PartNumber: number, ETag: part.ETag}), u.held[:0]
+	u.parts = append(u.parts, minio.CompletePart{PartNumber: number, ETag: part.ETag})
 	return u.explain(u.name, err)
 }
 
@@ -117,21 +120,40 @@ func (u *upload) finish() error {
 	options.SetMatchETagExcept("*")
 	if u.id == "" {
 		_, err := u.client.PutObject(ctx, u.bucket, u.key(u.name), bytes.NewReader(u.held), int64(len(u.held)), u.checksum(), "", options)
-		return u.explainConditional(err)
+		return u.outcome(ctx, err)
 	}
 	_, err := u.client.CompleteMultipartUpload(ctx, u.bucket, u.key(u.name), u.id, u.parts, options)
 	if err == nil {
 		u.id = ""
 	}
-	return u.explainConditional(err)
+	return u.outcome(ctx, err)
 }
 
-// explainConditional is for the request that names a file, which is the only one with a condition.
-func (u *upload) explainConditional(err error) error {
+// outcome is for the request that names a file, which is the only one with a condition.
+// The library repeats one whose answer is lost, and S3 then refuses the name that the first has taken.
+func (u *upload) outcome(ctx context.Context, err error) error {
+	if refusal := minio.ToErrorResponse(err); refusal.StatusCode == http.StatusPreconditionFailed || refusal.Code == minio.NoSuchUpload {
+		if landed, err := u.landed(ctx); landed || err != nil {
+			return err
+		}
+	}
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
 		return fmt.Errorf("the server does not take conditional writes (If-None-Match), which keep a backup's files from being replaced: %w", u.explain(u.name, err))
 	}
 	return u.explain(u.name, err)
+}
+
+// landed compares only the last part. A file that has several ends with the checksums of the rest.
+func (u *upload) landed(ctx context.Context) (bool, error) {
+	size, err := u.Size(ctx, u.name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil || size != u.sent+int64(len(u.held)) {
+		return false, err
+	}
+	stored := make([]byte, len(u.held))
+	err = u.ReadAt(ctx, u.name, stored, u.sent)
+	return err == nil && bytes.Equal(stored, u.held), err
 }
 
 func (u *upload) close() {
