@@ -145,13 +145,13 @@ func (t *trial) compare(x, y int, follows int64) (kinship, Fork) {
 		follows = later.roundBefore()
 	}
 	skips, first, second := follows != 0 && follows < a.Timestamp, t.signed(x), t.signed(y)
+	// A copy of a running machine has its author too. A round that was given up is known by its very time, as the author's last.
+	exact := skips && (first.Author == second.Author || by > y)
+	knows := func(all *Authors, m *Manifest) bool { return all.vouch(m) && (!exact || all.Ran(m.Timestamp)) }
 	switch {
 	case t.vanished, earlier != nil && later != nil && earlier.Cluster != later.Cluster: // two clusters get an error of their own
 		return kin, 0
-	case skips && !a.Full() && !b.Full() && first.Author != 0 && first.Author == second.Author: // only a copy of a running machine goes on from one time twice
-	case earlier.GetAuthors().vouch(second), by == y && all.vouch(first):
-		return kin, 0
-	case by > y && all.vouch(first) && all.vouch(second) && (!skips || all.Ran(a.Timestamp)): // one that was given up is its author's last
+	case knows(earlier.GetAuthors(), second), knows(all, first) && (by == y || all.vouch(second)):
 		return kin, 0
 	case skips && t.of02(y) && t.of02(t.firstAfter(follows)): // release 0.2 could run two jobs in a place
 		return unknown, 0
