@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -116,4 +117,59 @@ func TestRestoreAsksAboutARivalThatCannotBeRead(t *testing.T) {
 	fresh.prints("100\n", "get", "a")
 	must(t, os.Remove(rival))
 	s.restores(dir, "a", "second")
+}
+
+func TestJobWaitsForACommandOnCopiedFolders(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 3} {
+		c, s := startCluster(t, local.Config{Nodes: nodes})
+		dir := t.TempDir()
+		s.ok("put", "a", "real")
+		s.backup(dir, "--follow", "--detach")
+		paused := func() bool {
+			out, _, _ := s.run("status")
+			return strings.Contains(out, "it is paused")
+		}
+		drill(t, c, s, func() {
+			s.ok("put", "a", "drill")
+			eventually(t, "the job was paused", paused)
+			for _, n := range c.Nodes() { // after which nothing in their files shows that they are copies
+				n.Kill()
+				must(t, n.Start(t.Context()))
+			}
+			eventually(t, "the job was still paused", paused)
+			s.restores(dir, "a", "real")
+		})
+		s.requireFollowing(dir, "back")
+
+		drill(t, c, s, func() { // which is a move, this time
+			eventually(t, "the job was paused", paused)
+			s.backup(dir)
+			s.requireFollowing(dir, "moved")
+		})
+	}
+}
+
+// requireFollowing writes the key "a", and waits for it to reach a place with no command.
+func (s shell) requireFollowing(place, value string) {
+	s.Helper()
+	written := decode[item](s, "timestamp", "put", "a", value).Timestamp
+	eventually(s.T, "the job went on", func() bool {
+		to := s.stretches(place)
+		return to[len(to)-1].To >= fmt.Sprint(written)
+	})
+	s.restores(place, "a", value)
+}
+
+func TestJobOutlastsMovesOfOneNodeAfterAnother(t *testing.T) {
+	t.Parallel()
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	dir := t.TempDir()
+	s.backup(dir, "--follow", "--detach")
+	for _, n := range c.Nodes() {
+		n.Kill()
+		must(t, errors.Join(os.Rename(n.Dir, n.Dir+".old"), os.CopyFS(n.Dir, os.DirFS(n.Dir+".old")), n.Start(t.Context())))
+		eventually(t, "the cluster was whole", func() bool { _, _, code := s.run("node", "may-stop", n.Addr); return code == 0 })
+		s.requireFollowing(dir, n.Addr)
+	}
 }

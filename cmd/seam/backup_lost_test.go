@@ -109,3 +109,29 @@ func TestRestoreNamesTheTimeBeforeALostManifest(t *testing.T) {
 	s.fails(1, "--at "+first.Timestamp, "restore", "--from", dir, "--prefix", "a")
 	s.restore(dir, "--at", first.Timestamp)
 }
+
+func TestLossOfTheNewestManifestShows(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	s.ok("put", "a", "old")
+	first := s.backup(dir)
+	s.ok("put", "a", "new")
+	second := s.backup(dir)
+	must(t, os.Remove(filepath.Join(dir, "manifest-"+second.Timestamp+"-since-"+first.Timestamp)))
+	s.fails(1, "is missing", "backup", "verify", dir)
+	s.fails(1, "is missing", "backup", "prune", dir, "--before", "-1ns")
+	_, fresh := startCluster(t, local.Config{Nodes: 1})
+	fresh.fails(1, "--at "+first.Timestamp, "restore", "--from", dir)
+	fresh.fails(1, "--at "+first.Timestamp, "restore", "--from", dir, "--prefix", "a")
+
+	// Release 0.4 wrote no receipts, so only the data is left to show it.
+	receipts, _ := filepath.Glob(filepath.Join(dir, "done-*"))
+	for _, file := range receipts {
+		must(t, os.Remove(file))
+	}
+	s.warns("with no manifest", "backup", "verify", dir)
+	fresh.warns("with no manifest", "restore", "--from", dir)
+	s.backup(dir)
+	s.restores(dir, "a", "new")
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/place"
 	"github.com/seamkv/seam/internal/testing/fakes3"
 )
 
@@ -256,4 +257,36 @@ func TestBackupOutlastsS3ThatIsBusy(t *testing.T) {
 		must(t, backup.Wait())
 		s.restores(server.Place("ledger"), "a", "paid")
 	}
+}
+
+// The nodes share a machine, and so all see the empty mount point. A link stands in for the mount.
+func TestBackupDoesNotBeginAnewOnAnotherFileSystem(t *testing.T) {
+	t.Parallel()
+	share, err := os.MkdirTemp("/dev/shm", "share")
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(share) })
+	_, s := startCluster(t, local.Config{Nodes: 3})
+	bare, mount := t.TempDir(), filepath.Join(t.TempDir(), "mount")
+	if place.Mount(share) == place.Mount(bare) {
+		t.Skip("it needs two file systems")
+	}
+	to := filepath.Join(mount, "ledger")
+	must(t, os.Symlink(share, mount))
+	s.backup(to)
+	repoint(t, mount, bare)
+	s.fails(1, "a mount is missing", "backup", "--to", to)
+	if files, _ := os.ReadDir(bare); len(files) > 0 {
+		t.Errorf("it has written %v", files)
+	}
+	repoint(t, mount, share)
+	if s.backup(to).Full {
+		t.Error("it has left a gap")
+	}
+	must(t, os.RemoveAll(to))
+	s.warns("finds it empty", "backup", "--to", to)
+	repoint(t, mount, bare)
+	s.ok("backup", "stop", to)
+	s.ok("backup", "--to", to)
 }

@@ -81,7 +81,6 @@ func newBackupList() *cobra.Command {
 		} else if reach.Fork != 0 {
 			fmt.Fprintf(s.err, "warning: %v\n", reach.Fork.Err())
 		}
-		s.warn(reach.Doubts)
 		list := []stretchJSON{}
 		if timeline.Latest() == (backup.Name{}) {
 			return s.print(list, "This is a salvage, which has no one time.")

@@ -206,7 +206,9 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	}
 	if err == nil && at == 0 { // the place may have gone on meanwhile
 		at = image.Outline().Timestamp
+		leftOut := reach.LeftOut(at)
 		reach, err = backup.ReadReach(ctx, bucket, at)
+		reach.Doubts = append(reach.Doubts, leftOut...)
 	}
 	if err == nil {
 		err = o.checkFork(reach.Fork.Before(at))
@@ -219,9 +221,6 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 		return fmt.Errorf("cannot restore from %s: %w", from, err)
 	}
 	s.warn(reach.Doubts)
-	if at != 0 {
-		fmt.Fprintf(s.err, "Restoring the keys as they were at %d (%s).\n", at, clockTime(at))
-	}
 	doubtful := slices.ContainsFunc(image.Outline().Spans, func(s *backup.Span) bool { return s.Doubtful && s.Bounds().Overlaps(keys.Prefix(prefix)) })
 	if doubtful && count.Keys == 0 {
 		return fmt.Errorf("the salvage has no key that begins with %q, but may have lost some: see its report", prefix)
@@ -240,7 +239,7 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 			return err
 		}
 	}
-	return s.fill(c, false, func(f *rows.Filler) error {
+	return s.fill(c, false, at, func(f *rows.Filler) error {
 		return read(ctx, image, keys.Prefix(prefix), func(row rows.Row) error {
 			if !bytes.Equal(as, prefix) { // a copy undoes nothing
 				row.Key, row.Created, row.DeletedAt = slices.Concat(as, row.Key[len(prefix):]), 0, 0

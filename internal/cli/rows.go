@@ -23,10 +23,12 @@ type filledJSON struct {
 	Written uint64 `json:"written"`
 	// Kept counts the rows whose keys had a value already.
 	Kept uint64 `json:"kept"`
+	// Timestamp is the time that a restore has taken.
+	Timestamp stamp `json:"timestamp,omitempty"`
 }
 
 // fill writes the rows that some source puts, and prints what became of them.
-func (s *session) fill(c *client.Client, overwrite bool, source func(*rows.Filler) error) error {
+func (s *session) fill(c *client.Client, overwrite bool, at int64, source func(*rows.Filler) error) error {
 	f, steps := &rows.Filler{Client: c, Overwrite: overwrite}, s.steps()
 	f.Progress = func() { steps.say(plural(f.Written+f.Kept, "row") + " so far") }
 	owed := false
@@ -53,8 +55,11 @@ func (s *session) fill(c *client.Client, overwrite bool, source func(*rows.Fille
 	if f.Kept > 0 {
 		text += fmt.Sprintf(" Left %s that had a value already.", plural(f.Kept, "key"))
 	}
+	if at != 0 {
+		text += fmt.Sprintf(" The backup is of %d (%s).", at, clockTime(at))
+	}
 	if f.Lost == 0 {
-		return s.printApplied(filledJSON{f.Written, f.Kept}, "%s", text)
+		return s.printApplied(filledJSON{f.Written, f.Kept, stamp(at)}, "%s", text)
 	} else if owed {
 		text += ` If a counter began again from 0, run the "seam add" below its name, which applies only once.`
 	}
@@ -105,7 +110,7 @@ the command names its key, and fails once it has written the rest.`,
 		} else if err := connect(ctx, c); err != nil {
 			return err
 		}
-		return s.fill(c, *overwrite, func(f *rows.Filler) error {
+		return s.fill(c, *overwrite, 0, func(f *rows.Filler) error {
 			err := rows.Read(in, escaped, func(row rows.Row) error { return f.Put(ctx, row) })
 			if _, bad := errors.AsType[rows.BadRow](err); bad {
 				return invalid(fmt.Errorf("%s: %w", in.Name(), err))

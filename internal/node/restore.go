@@ -80,6 +80,9 @@ func (s *restoreService) runOf(req *restore.Request) *restoreRun {
 			l.Backup, l.Send = l.Outline().ID(), s.send
 			l.Reach, err = backup.ReadReach(s.n.ctx, bucket, l.Outline().Timestamp)
 		}
+		if err == nil && req.At == 0 {
+			l.Doubts = append(l.Doubts, l.LeftOut(l.Outline().Timestamp)...)
+		}
 		return l, err
 	})
 	first, known := s.runs.LoadOrStore(req.Run, run)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/archive"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -236,4 +237,25 @@ func TestRunOutlastsTheHistory(t *testing.T) {
 		t.Error(result)
 	}
 	f.holds("j/", rows[:998], []string{"j/998=new", "j/z=new"})
+}
+
+// A part has three pieces, and the history is collected between any two.
+func TestRunSlowerThanTheHistoryEnds(t *testing.T) {
+	f := start(t, func(s *settings.Settings) { s.HistoryKeep = time.Second })
+	rows := numbered("j/%04d=v", 8200)
+	f.put(rows...)
+	ctx, stop := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for value := make([]byte, 256<<10); sleep.For(ctx, 50*time.Millisecond); {
+			_, _ = f.c.Put(ctx, []byte("k"), value) // the last is cut off
+		}
+	})
+	_, err := archive.Run{Client: f.c, Place: f.place, Prefix: []byte("j/"), Rate: 1500}.Do(ctx)
+	stop()
+	writer.Wait()
+	f.must(err)
+	if saved, err := f.cat("j/"); err != nil || !slices.Equal(saved, rows) {
+		t.Error(len(saved), err)
+	}
 }

@@ -70,8 +70,11 @@ func (r *round) sign(ctx context.Context, c *system.Copy, m *backup.Manifest) er
 	return nil
 }
 
-// later returns the place's entries after some time.
+// later returns the place's entries after some time. A following job's changes leave any other traces of a copy to the readers.
 func (r *round) later(ctx context.Context, after int64) (backup.History, error) {
+	if !r.name.Full() && !r.awaited {
+		return backup.ListLater(ctx, r.bucket, after)
+	}
 	h, err := backup.ReadHistory(ctx, r.bucket, after)
 	return h.Signed(), err
 }

@@ -19,7 +19,7 @@ const (
 	// maxHomes is how many folders a job names.
 	maxHomes = 5
 	// An owner asks for them once in homesEvery, so that the job outlasts moves of one node after another.
-	homesEvery, homesWithin = 5 * time.Second, 2 * time.Second
+	homesEvery, homesWithin = time.Second, 2 * time.Second
 
 	pausedOnCopies = `it is paused, since the nodes run on copies of their folders; if this is the real cluster, run "seam backup" to that place, and otherwise "seam backup stop"`
 )

@@ -91,9 +91,18 @@ type History []Entry
 
 // ReadHistory lists those that end after a time.
 func ReadHistory(ctx context.Context, b Bucket, after int64) (History, error) {
-	entries := map[Name]Entry{}
 	// Receipts come first, so that a backup which is written meanwhile does not seem lost.
-	for _, prefix := range []string{receiptPrefix, partialPrefix, manifestPrefix} {
+	return readHistory(ctx, b, after, receiptPrefix, partialPrefix, manifestPrefix)
+}
+
+// ListLater is ReadHistory for the whole manifests alone, which in a large folder takes a third of the time.
+func ListLater(ctx context.Context, b Bucket, after int64) (History, error) {
+	return readHistory(ctx, b, after, manifestPrefix)
+}
+
+func readHistory(ctx context.Context, b Bucket, after int64, prefixes ...string) (History, error) {
+	entries := map[Name]Entry{}
+	for _, prefix := range prefixes {
 		files, err := listLater(ctx, b, prefix, after)
 		if err != nil {
 			return nil, err

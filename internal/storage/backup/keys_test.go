@@ -47,3 +47,29 @@ func TestWritersKeyOpensOutlinesAndNoData(t *testing.T) {
 	_, err = VerifyPlace(ctx, reader, func(int, int) {})
 	must(t, err)
 }
+
+// The second writer comes after the first, or between its look and its mark.
+func TestOnlyOneKindOfWriterClaimsAPlace(t *testing.T) {
+	identity, _ := age.GenerateX25519Identity()
+	e, err := NewEncryption([]string{identity.Recipient().String()})
+	must(t, err)
+	for _, kinds := range [][2]*seampb.Encryption{{nil, e}, {e, nil}} {
+		for _, between := range []bool{false, true} {
+			place, errs := InMemory(), [2]error{}
+			claim := func(b Bucket, i int) {
+				b, err := Encrypting(b, kinds[i])
+				must(t, err)
+				errs[i] = ClaimKind(t.Context(), b)
+			}
+			if between {
+				claim(slowMount{place, func() { claim(place, 1) }}, 0)
+			} else {
+				claim(place, 0)
+				claim(place, 1)
+			}
+			if (errs[0] == nil) == (errs[1] == nil) {
+				t.Error(between, errs)
+			}
+		}
+	}
+}

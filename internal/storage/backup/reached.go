@@ -22,8 +22,18 @@ type Reach struct {
 	// Lead is how far the cluster's time was then ahead of the place's clock.
 	Lead time.Duration
 	Fork Fork
-	// Doubts are warnings about what the restore has not seen, or leaves out.
+	// Doubts are warnings about what the restore has not seen.
 	Doubts []string
+	// ahead is the time of its newest partial manifest, if that is later.
+	ahead int64
+}
+
+// LeftOut returns a warning if the latest time that a restore can take is not the latest of every range.
+func (r Reach) LeftOut(at int64) []string {
+	if at >= r.ahead {
+		return nil
+	}
+	return []string{fmt.Sprintf("some ranges had no majority, and the place has the others' writes through %s: restore their prefixes to get those", describeTime(r.ahead))}
 }
 
 // ReadReach is for a restore of a time, or of the latest if that is 0.
@@ -37,8 +47,8 @@ func ReadReach(ctx context.Context, b Bucket, at int64) (r Reach, _ error) {
 	if err != nil || at != 0 && at < h.latestWhole() {
 		return r, err
 	}
-	if last := h[len(h)-1]; last.inPart() && at < last.Timestamp {
-		r.Doubts = append(r.Doubts, fmt.Sprintf("some ranges had no majority, and the place has the others' writes through %s: restore their prefixes to get those", describeTime(last.Timestamp)))
+	if last := h[len(h)-1]; last.inPart() {
+		r.ahead = last.Timestamp
 	}
 	strays, err := h.strayData(ctx, b)
 	r.Doubts = append(r.Doubts, strays...)

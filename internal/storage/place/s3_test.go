@@ -10,9 +10,11 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -180,6 +182,43 @@ func TestServerThatRefusesConditionalWritesIsNamedForIt(t *testing.T) {
 		return fakes3.None
 	})
 	if err := b.Create(t.Context(), "a", writing(nil)); err == nil || !strings.Contains(err.Error(), "If-None-Match") || errors.Is(err, backup.ErrAway) {
+		t.Error(err)
+	}
+}
+
+func TestUploadWhoseAnswerIsLostSucceeds(t *testing.T) {
+	for _, size := range []int{0, 10, partBytes + 10} {
+		server, b := openFake(t, false)
+		var lost atomic.Bool
+		server.Fail(func(r *http.Request) fakes3.Fault {
+			if r.Header.Get("If-None-Match") != "" && !lost.Swap(true) {
+				return fakes3.AnswerLost
+			}
+			return fakes3.None
+		})
+		if err := b.Create(t.Context(), "a", writing(make([]byte, size))); err != nil || !lost.Load() {
+			t.Errorf("%d bytes: %v", size, err)
+		}
+	}
+}
+
+func TestUploadThatAnotherOvertakesFails(t *testing.T) {
+	server, b := openFake(t, false)
+	if err := b.Create(t.Context(), "other", writing([]byte("theirs"))); err != nil {
+		t.Fatal(err)
+	}
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			server.Copy("ledger/other", "ledger/a")
+		}
+		server.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	b, err := Open("s3://backups/ledger?region=us-east-1&endpoint=" + front.URL)
+	if err == nil {
+		err = b.Create(t.Context(), "a", writing([]byte("my own")))
+	}
+	if !errors.Is(err, fs.ErrExist) {
 		t.Error(err)
 	}
 }
