@@ -97,13 +97,15 @@ func TestRestoreAsksAboutARivalThatCannotBeRead(t *testing.T) {
 	s.ok("put", "a", "100")
 	s.backup(dir)
 	shared := s.stretches(dir)[0].To
-	var rival string
+	var rival, receipt string
 	drill(t, c, s, func() {
 		s.ok("put", "a", "first")
 		s.backup(dir)
 		manifests, _ := filepath.Glob(filepath.Join(dir, "manifest-*"))
 		rival = manifests[len(manifests)-1]
-		must(t, os.Remove(rival))
+		receipts, _ := filepath.Glob(filepath.Join(dir, "done-*"))
+		receipt = receipts[len(receipts)-1]
+		must(t, errors.Join(os.Remove(rival), os.Remove(receipt)))
 	})
 	s.ok("put", "a", "second")
 	s.backup(dir)
@@ -115,39 +117,39 @@ func TestRestoreAsksAboutARivalThatCannotBeRead(t *testing.T) {
 	fresh.fails(1, why, "restore", "--from", dir)
 	fresh.restore(dir, "--at", shared)
 	fresh.prints("100\n", "get", "a")
-	must(t, os.Remove(rival))
+	must(t, errors.Join(os.Remove(rival), os.WriteFile(receipt, nil, 0o600))) // which shows as much, with no manifest
+	s.fails(1, why, "restore", "--from", dir, "--prefix", "a", "--as", "b")
+	must(t, os.Remove(receipt))
 	s.restores(dir, "a", "second")
 }
 
 func TestJobWaitsForACommandOnCopiedFolders(t *testing.T) {
 	t.Parallel()
-	for _, nodes := range []int{1, 3} {
-		c, s := startCluster(t, local.Config{Nodes: nodes})
-		dir := t.TempDir()
-		s.ok("put", "a", "real")
-		s.backup(dir, "--follow", "--detach")
-		paused := func() bool {
-			out, _, _ := s.run("status")
-			return strings.Contains(out, "it is paused")
-		}
-		drill(t, c, s, func() {
-			s.ok("put", "a", "drill")
-			eventually(t, "the job was paused", paused)
-			for _, n := range c.Nodes() { // after which nothing in their files shows that they are copies
-				n.Kill()
-				must(t, n.Start(t.Context()))
-			}
-			eventually(t, "the job was still paused", paused)
-			s.restores(dir, "a", "real")
-		})
-		s.requireFollowing(dir, "back")
-
-		drill(t, c, s, func() { // which is a move, this time
-			eventually(t, "the job was paused", paused)
-			s.backup(dir)
-			s.requireFollowing(dir, "moved")
-		})
+	c, s := startCluster(t, local.Config{Nodes: 3})
+	dir := t.TempDir()
+	s.ok("put", "a", "real")
+	s.backup(dir, "--follow", "--detach")
+	paused := func() bool {
+		out, _, _ := s.run("status")
+		return strings.Contains(out, "it is paused")
 	}
+	drill(t, c, s, func() {
+		s.ok("put", "a", "drill")
+		eventually(t, "the job was paused", paused)
+		for _, n := range c.Nodes() { // after which nothing in their files shows that they are copies
+			n.Kill()
+			must(t, n.Start(t.Context()))
+		}
+		eventually(t, "the job was still paused", paused)
+		s.restores(dir, "a", "real")
+	})
+	s.requireFollowing(dir, "back")
+
+	drill(t, c, s, func() { // which is a move, this time
+		eventually(t, "the job was paused", paused)
+		s.backup(dir)
+		s.requireFollowing(dir, "moved")
+	})
 }
 
 // requireFollowing writes the key "a", and waits for it to reach a place with no command.

@@ -76,8 +76,8 @@ func undoAMistake(t *testing.T, place string, start func(nodes int) shell) {
 	s.mentions(full.Timestamp, "backup", "list", place)
 
 	at := fmt.Sprint(paid.Timestamp)
-	s.prints(`{"written":1,"kept":0}`+"\n", "restore", "--from", place, "--prefix", "journal/", "--as", "copy/", "--json")
-	s.prints(`{"written":999,"kept":1}`+"\n", "restore", "--from", place, "--prefix", "journal/", "--at", at, "--json")
+	s.mentions(`{"written":1,"kept":0,"timestamp":"`, "restore", "--from", place, "--prefix", "journal/", "--as", "copy/", "--json")
+	s.prints(`{"written":999,"kept":1,"timestamp":"`+at+"\"}\n", "restore", "--from", place, "--prefix", "journal/", "--at", at, "--json")
 	s.prints("written since\n", "get", "journal/00007")
 	s.mentions("999 ", "get", "journal/00999")
 	s.fails(3, "no key began with", "restore", "--from", place, "--prefix", "jrnl/")

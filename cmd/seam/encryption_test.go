@@ -90,7 +90,7 @@ func TestEncryptedBackupRestoresOnlyWithAnIdentity(t *testing.T) {
 	s.fails(1, "--identity", "backup", "verify", dir)
 	s.fails(1, "no identity that was given", "backup", "verify", dir, "--identity", quantumKey)
 	s.ok("backup", "verify", dir, "--identity", alicesKey)
-	s.prints(`{"written":4,"kept":0}`+"\n", "restore", "--from", dir, "--identity", bobsKey, "--prefix", secretWord, "--as", "copy/", "--json")
+	s.mentions(`{"written":4,"kept":0,`, "restore", "--from", dir, "--identity", bobsKey, "--prefix", secretWord, "--as", "copy/", "--json")
 
 	// Neither a stop nor the loss of the mark leads to clear text.
 	s.ok("backup", "stop", dir)
@@ -234,6 +234,6 @@ func TestBackupReportsOnlyATimeThatItsRecipientsCanRestore(t *testing.T) {
 		var reported backupResult
 		must(t, cmd.Wait())
 		must(t, json.Unmarshal(outputs[i].Bytes(), &reported))
-		s.prints(`{"written":2,"kept":0}`+"\n", "restore", "--from", to, "--identity", bobsKey, "--at", reported.Timestamp, "--prefix", "k", "--as", fmt.Sprint(i, "/"), "--json")
+		s.prints(`{"written":2,"kept":0,"timestamp":"`+reported.Timestamp+"\"}\n", "restore", "--from", to, "--identity", bobsKey, "--at", reported.Timestamp, "--prefix", "k", "--as", fmt.Sprint(i, "/"), "--json")
 	}
 }

@@ -14,7 +14,7 @@ import (
 const EncryptedFile = "encrypted"
 
 // clearFile marks any other, so that an encrypting writer gives way even before the first file is there.
-const clearFile = "clear"
+const clearFile = "unencrypted"
 
 // These wrap ErrTaken.
 var (
