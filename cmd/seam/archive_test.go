@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -82,4 +83,29 @@ func TestExpiryTakesNoEmptyBoundByMistake(t *testing.T) {
 	s.prints("[]\n", "policy", "list", "--json")
 	s.mentions("24h", "policy", "set", "s/", "", "--expire-after", "24h", "--to-end")
 	s.prints("[]\n", "policy", "set", "", "", "--expire-after", "0", "--json")
+}
+
+// A restore has undone a wrong value that was archived, and the restored cluster archives the right one.
+func TestArchiveOfTwoClustersGivesWhatWasSavedLast(t *testing.T) {
+	t.Parallel()
+	_, old := startCluster(t, local.Config{Nodes: 1})
+	place, to := t.TempDir(), filepath.Join(t.TempDir(), "archive")
+	old.ok("put", "j/1", "right")
+	old.backup(place)
+	old.ok("put", "j/1", "wrong")
+	old.ok("archive", "--prefix", "j/", "--to", to)
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	first := decode[struct{ Cluster string }](old, "cluster", "status").Cluster
+	s.restore(place)
+	s.ok("archive", "--prefix", "j/", "--to", to)
+
+	s.mentions(`"wrong"`, "archive", "cat", "--from", to, "--cluster", first)
+	s.fails(1, "has archived nothing", "archive", "cat", "--from", to, "--cluster", "misspelled")
+	s.fails(1, "nothing has been archived", "archive", "cat", "--from", filepath.Dir(to))
+	printed, said, _ := s.run("archive", "cat", "--from", to)
+	if !strings.Contains(said, "from the clusters "+first+", ") {
+		t.Errorf("it says %q", said)
+	}
+	s.feeding(printed).ok("import", "-")
+	s.prints("right\n", "get", "j/1")
 }

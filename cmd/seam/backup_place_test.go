@@ -262,16 +262,8 @@ func TestBackupOutlastsS3ThatIsBusy(t *testing.T) {
 // The nodes share a machine, and so all see the empty mount point. A link stands in for the mount.
 func TestBackupDoesNotBeginAnewOnAnotherFileSystem(t *testing.T) {
 	t.Parallel()
-	share, err := os.MkdirTemp("/dev/shm", "share")
-	if err != nil {
-		t.Skip(err)
-	}
-	t.Cleanup(func() { os.RemoveAll(share) })
+	share, bare, mount := inMemoryFolder(t), t.TempDir(), filepath.Join(t.TempDir(), "mount")
 	_, s := startCluster(t, local.Config{Nodes: 3})
-	bare, mount := t.TempDir(), filepath.Join(t.TempDir(), "mount")
-	if place.Mount(share) == place.Mount(bare) {
-		t.Skip("it needs two file systems")
-	}
 	to := filepath.Join(mount, "ledger")
 	must(t, os.Symlink(share, mount))
 	s.backup(to)
@@ -289,4 +281,44 @@ func TestBackupDoesNotBeginAnewOnAnotherFileSystem(t *testing.T) {
 	repoint(t, mount, bare)
 	s.ok("backup", "stop", to)
 	s.ok("backup", "--to", to)
+}
+
+// inMemoryFolder is on another file system than the test's other folders.
+func inMemoryFolder(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "share")
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	if place.Mount(dir) == place.Mount(t.TempDir()) {
+		t.Skip("it needs two file systems")
+	}
+	return dir
+}
+
+// The first archival has the share mounted, in a namespace of its own.
+func TestArchiveDoesNotBeginAnewBeneathALostMount(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	share, mount := t.TempDir(), t.TempDir()
+	mounted := func(args ...string) *exec.Cmd {
+		return exec.Command("unshare", append([]string{"-rm", "sh", "-c", `mount --bind "$0" "$1" && shift && exec "$@"`, share, mount}, args...)...)
+	}
+	if out, err := mounted("true").CombinedOutput(); err != nil {
+		t.Skipf("it needs a namespace: %s", out)
+	}
+	s.ok("put", "j/1", "first")
+	plain := s.command("archive", "--prefix", "j/", "--to", filepath.Join(mount, "day1"))
+	first := mounted(append([]string{plain.Path}, plain.Args[1:]...)...)
+	first.Env = plain.Env
+	if out, err := first.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	s.ok("put", "j/2", "second")
+	for _, to := range []string{"day1", "day2", "."} {
+		s.fails(1, "a mount is missing", "archive", "--prefix", "j/", "--to", filepath.Join(mount, to))
+	}
+	s.prints("second\n", "get", "j/2")
+	must(t, os.WriteFile(filepath.Join(mount, "archive"), nil, 0o600))
+	s.prints("Archived 1 key.\n", "archive", "--prefix", "j/", "--to", mount)
 }

@@ -6,9 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/archive"
@@ -79,6 +82,8 @@ prefixes. "seam archive cat" reads it. See docs/archive.md.`,
 			return err
 		} else if err := connect(ctx, c); err != nil {
 			return err
+		} else if err := s.requireMount(ctx, to, bucket, prefix); err != nil {
+			return fmt.Errorf("cannot archive to %s: %w", to, err)
 		}
 		steps := s.steps()
 		result, err := archive.Run{Client: c, Place: bucket, Prefix: prefix, Rate: int(*rate), Progress: func(n int64) { steps.say(plural(n, "key") + " so far") }}.Do(ctx)
@@ -97,6 +102,30 @@ prefixes. "seam archive cat" reads it. See docs/archive.md.`,
 	return cmd
 }
 
+// requireMount begins no archive beneath a missing mount on which the cluster has had one. It has the cluster remember the place's.
+func (s *session) requireMount(ctx context.Context, to string, bucket backup.Bucket, prefix []byte) error {
+	mount := place.Mount(to)
+	if mount == "" {
+		return nil
+	}
+	begun, err := archive.Begun(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if !begun {
+		earlier, err := s.admin.ArchiveMounts(ctx, &seampb.ListMountsRequest{Prefix: prefix})
+		if err != nil {
+			return withExitCode(err)
+		} else if lost := place.LostMount(to, earlier); lost != "" {
+			return fmt.Errorf("earlier archives are on %s, which this machine lacks, so a mount is missing; if it is gone on purpose, create the empty file %s first", lost, filepath.Join(to, archive.PlaceMark))
+		}
+	}
+	_, _ = s.admin.ArchiveMounts(ctx, &seampb.ListMountsRequest{Prefix: prefix, Add: mount}) // an archival goes on without the first range
+	return nil
+}
+
 func newArchiveCat() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cat",
@@ -106,6 +135,7 @@ and needs no cluster. A key that was archived, and then created and archived aga
 line for each time, oldest first, and all but the last have "earlier":true.`,
 		Example: "  seam archive cat --from s3://archive/ledger --prefix jrnl/2027-01/ | seam import -",
 	}
+	clusters := cmd.Flags().StringArray("cluster", nil, "print only what the cluster with this `ID` has archived; repeat it for several")
 	filesCommand(cmd, func(ctx context.Context, s *session, _ []string) error {
 		prefix, err := prefixOf(cmd)
 		if err != nil {
@@ -123,7 +153,10 @@ line for each time, oldest first, and all but the last have "earlier":true.`,
 			}
 			return err
 		}
-		err = archive.Read(ctx, bucket, prefix, func(item client.Item) error {
+		reader := archive.Reader{Place: bucket, Prefix: prefix, Clusters: *clusters, Mixed: func(ids []string) {
+			fmt.Fprintf(s.err, "warning: these keys are from the clusters %s; unless each was restored from the one before, choose with --cluster\n", strings.Join(ids, ", "))
+		}}
+		err = reader.Read(ctx, func(item client.Item) error {
 			last.Earlier = bytes.Equal(last.Key, item.Key)
 			defer func() { last = rows.Row{Item: item} }()
 			return printLast()

@@ -17,6 +17,7 @@ func (n *Node) serveBackups() {
 		Directory: n.directory, Nodes: n.addresses, Connect: others.Conn, Logger: n.cfg.Logger,
 	})
 	seampb.RegisterBackupsServer(n.server.ForAdmins(), n.backups)
+	seampb.RegisterArchivesServer(n.server.RPC(), n.backups)
 	backupapi.RegisterCopierServer(n.server.ForNodes(), n.backups)
 	n.wg.Go(func() {
 		defer others.Close()

@@ -22,6 +22,8 @@ const (
 	AuthorsKey = "authors"
 	// EarlierJobsKey says how far an earlier release had taken each job.
 	EarlierJobsKey = "earlier-jobs"
+	// ArchiveMountsKey has a seampb.Mounts, of 2 KiB at most.
+	ArchiveMountsKey = "archive-mounts"
 	// MaxBackups bounds the jobs under way, and the idle ones that have a pin. That keeps the record small.
 	MaxBackups = 16
 

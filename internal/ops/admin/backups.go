@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 )
@@ -33,4 +35,16 @@ func (c *Client) Widen(ctx context.Context) (*Client, error) {
 		}
 	}
 	return wide, nil
+}
+
+// ArchiveMounts calls ListMounts on the first endpoint that answers. A node of an earlier release knows of none.
+func (c *Client) ArchiveMounts(ctx context.Context, req *seampb.ListMountsRequest) ([]string, error) {
+	all, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.Mounts, error) {
+		all, err := seampb.NewArchivesClient(conn).ListMounts(ctx, req)
+		if status.Code(err) == codes.Unimplemented {
+			return nil, nil
+		}
+		return all, err
+	})
+	return all.GetMounts(), err
 }

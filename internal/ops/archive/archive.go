@@ -88,7 +88,7 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 func (r Run) claim(ctx context.Context) error {
 	if err := backup.CheckKind(ctx, r.Place); err != nil {
 		return err
-	} else if err := backup.WriteMark(ctx, r.Place, placeMark); err != nil {
+	} else if err := backup.WriteMark(ctx, r.Place, PlaceMark); err != nil {
 		return err
 	}
 	return backup.ClaimKind(ctx, r.Place)

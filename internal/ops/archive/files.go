@@ -15,8 +15,8 @@ import (
 
 // docs/backup-format.md describes the files. A backup in the same place leaves them alone.
 const (
-	// placeMark tells an archive of no keys from a place that is misspelled.
-	placeMark     = "archive"
+	// PlaceMark tells an archive of no keys from a place that is misspelled.
+	PlaceMark     = "archive"
 	receiptSuffix = ".saved"
 	// A file's name has the first namedBytes of its run's prefix, so that a reader opens only those that it needs.
 	namedBytes = 48
@@ -30,13 +30,13 @@ type name struct {
 
 func nameOf(prefix []byte, cluster string, at int64, unique string) name {
 	prefix = prefix[:min(len(prefix), namedBytes)]
-	return name{fmt.Sprintf("%s-%x-%019d-%s-%s", placeMark, prefix, at, unique, cluster), cluster, prefix}
+	return name{fmt.Sprintf("%s-%x-%019d-%s-%s", PlaceMark, prefix, at, unique, cluster), cluster, prefix}
 }
 
 // parseName refuses a receipt, and a file that is being written.
 func parseName(file string) (_ name, ok bool) {
 	fields := strings.SplitN(file, "-", 5)
-	if len(fields) < 5 || fields[0] != placeMark || strings.Contains(file, ".") {
+	if len(fields) < 5 || fields[0] != PlaceMark || strings.Contains(file, ".") {
 		return name{}, false
 	}
 	prefix, err := hex.DecodeString(fields[1])

@@ -25,12 +25,40 @@ const opensAtOnce = 16
 // ErrNoArchive is the error for a place to which nothing was ever archived.
 var ErrNoArchive = errors.New("nothing has been archived there")
 
-// Read gives the archived keys of a prefix in order, each with the last value that was saved.
-// A key that was deleted and then created again has an item for each of its lives, oldest first.
+// Begun reports whether a place has the mark of an archive.
+func Begun(ctx context.Context, b backup.Bucket) (bool, error) {
+	_, err := b.Size(ctx, PlaceMark)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// A Reader reads the archived keys of a prefix.
+type Reader struct {
+	Place  backup.Bucket
+	Prefix []byte
+	// Clusters are those whose runs count, or all if there are none.
+	Clusters []string
+	// Mixed, unless it is nil, is told if none were named and the keys are of several, in the order of their first runs.
+	Mixed func(clusters []string)
+}
+
+// Read is that of a Reader for all clusters.
 func Read(ctx context.Context, b backup.Bucket, prefix []byte, fn func(client.Item) error) error {
-	waiting, err := partsOf(ctx, b, prefix)
+	return Reader{Place: b, Prefix: prefix}.Read(ctx, fn)
+}
+
+// Read gives the keys in order, each with the last value that was saved.
+// A key that was deleted and then created again has an item for each of its lives, oldest first.
+func (r Reader) Read(ctx context.Context, fn func(client.Item) error) error {
+	b, prefix := r.Place, r.Prefix
+	waiting, err := r.parts(ctx)
 	if err != nil {
 		return err
+	}
+	if clusters := clustersOf(waiting); len(clusters) > 1 && len(r.Clusters) == 0 && r.Mixed != nil {
+		r.Mixed(clusters)
 	}
 	var open []*part
 	defer func() {
@@ -75,24 +103,44 @@ func (p *part) advance() (err error) {
 	return err
 }
 
-// partsOf returns those that may have keys of a prefix, in the order of their first keys.
-func partsOf(ctx context.Context, b backup.Bucket, prefix []byte) ([]*part, error) {
-	files, err := b.List(ctx, placeMark)
+func clustersOf(parts []*part) (clusters []string) {
+	for _, p := range slices.SortedFunc(slices.Values(parts), func(a, b *part) int { return cmp.Compare(a.span.Timestamp, b.span.Timestamp) }) {
+		if !slices.Contains(clusters, p.cluster) {
+			clusters = append(clusters, p.cluster)
+		}
+	}
+	return clusters
+}
+
+// parts returns those that may have keys of the prefix, in the order of their first keys.
+func (r Reader) parts(ctx context.Context) ([]*part, error) {
+	b, prefix := r.Place, r.Prefix
+	files, err := b.List(ctx, PlaceMark)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
-	} else if len(files) == 0 {
-		return nil, ErrNoArchive
 	}
-	receipted := map[string]bool{}
+	receipted, seen := map[string]bool{}, map[string]bool{}
 	for _, file := range files {
 		file, isReceipt := strings.CutSuffix(file, receiptSuffix)
-		receipted[file] = receipted[file] || isReceipt
+		if n, ok := parseName(file); ok {
+			receipted[file], seen[n.cluster] = receipted[file] || isReceipt, true
+		}
+	}
+	if len(seen) == 0 {
+		if begun, err := Begun(ctx, b); !begun {
+			return nil, cmp.Or(err, ErrNoArchive)
+		}
+	}
+	for _, cluster := range r.Clusters {
+		if !seen[cluster] {
+			return nil, fmt.Errorf("the cluster %.64q has archived nothing there", cluster)
+		}
 	}
 	var parts []*part
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(opensAtOnce)
 	for file, hasReceipt := range receipted {
-		if n, ok := parseName(file); ok && n.mayHave(prefix) {
+		if n, _ := parseName(file); n.mayHave(prefix) && (len(r.Clusters) == 0 || slices.Contains(r.Clusters, n.cluster)) {
 			p := &part{name: n}
 			parts = append(parts, p)
 			g.Go(func() error { return p.open(ctx, b, hasReceipt) })
@@ -125,12 +173,14 @@ func (p *part) open(ctx context.Context, b backup.Bucket, hasReceipt bool) (err 
 type saved struct {
 	*seampb.Item
 	cluster string
+	// run is the time of the run that saved it.
+	run int64
 }
 
 func take(open []*part, key []byte, found []saved) ([]saved, error) {
 	for _, p := range open {
 		if bytes.Equal(p.item.Key, key) {
-			found = append(found, saved{p.item, p.cluster})
+			found = append(found, saved{p.item, p.cluster, p.span.Timestamp})
 			if err := p.advance(); err != nil {
 				return nil, err
 			}
@@ -140,8 +190,9 @@ func take(open []*part, key []byte, found []saved) ([]saved, error) {
 }
 
 // lives leaves out each version that a later one has replaced. A restored cluster may go on differently, and so replaces only what is equal.
+// It goes by the runs' times, since a restore brings back older versions.
 func lives(found []saved, fn func(client.Item) error) error {
-	slices.SortStableFunc(found, func(a, b saved) int { return cmp.Compare(a.Modified, b.Modified) })
+	slices.SortStableFunc(found, func(a, b saved) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.Modified, b.Modified)) })
 	for i, v := range found {
 		if slices.ContainsFunc(found[i+1:], func(later saved) bool {
 			return later.Created == v.Created && later.cluster == v.cluster || later.EqualVT(v.Item)

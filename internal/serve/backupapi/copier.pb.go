@@ -306,9 +306,8 @@ type SeeRequest struct {
 	File    string                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
 	// First make the place the cluster's, if it is nobody's.
 	Claim bool `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`
-	// These are the job's. The node claims no folder that is on another file system, and lacks that backup.
-	Mount         string `protobuf:"bytes,5,opt,name=mount,proto3" json:"mount,omitempty"`
-	LatestFull    int64  `protobuf:"fixed64,6,opt,name=latest_full,json=latestFull,proto3" json:"latest_full,omitempty"`
+	// The node claims no folder whose mount these show to be missing.
+	Jobs          *seampb.BackupJobs `protobuf:"bytes,5,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,18 +370,11 @@ func (x *SeeRequest) GetClaim() bool {
 	return false
 }
 
-func (x *SeeRequest) GetMount() string {
+func (x *SeeRequest) GetJobs() *seampb.BackupJobs {
 	if x != nil {
-		return x.Mount
+		return x.Jobs
 	}
-	return ""
-}
-
-func (x *SeeRequest) GetLatestFull() int64 {
-	if x != nil {
-		return x.LatestFull
-	}
-	return 0
+	return nil
 }
 
 type SeeResponse struct {
@@ -545,16 +537,14 @@ const file_internal_serve_backupapi_copier_proto_rawDesc = "" +
 	"\x0fProgressRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"&\n" +
 	"\x10ProgressResponse\x12\x12\n" +
-	"\x04idle\x18\x01 \x01(\x03R\x04idle\"\x97\x01\n" +
+	"\x04idle\x18\x01 \x01(\x03R\x04idle\"\x89\x01\n" +
 	"\n" +
 	"SeeRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\tR\x04file\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\x12\x14\n" +
-	"\x05mount\x18\x05 \x01(\tR\x05mount\x12\x1f\n" +
-	"\vlatest_full\x18\x06 \x01(\x10R\n" +
-	"latestFull\"\r\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\x12'\n" +
+	"\x04jobs\x18\x05 \x01(\v2\x13.seam.v1.BackupJobsR\x04jobs\"\r\n" +
 	"\vSeeResponse\"+\n" +
 	"\x0fIdentifyRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\"M\n" +
@@ -592,26 +582,28 @@ var file_internal_serve_backupapi_copier_proto_goTypes = []any{
 	(*seampb.Idle)(nil),       // 8: seam.v1.Idle
 	(*seampb.Encryption)(nil), // 9: seam.v1.Encryption
 	(*backup.Span)(nil),       // 10: seam.backup.v1.Span
-	(*seampb.Home)(nil),       // 11: seam.v1.Home
+	(*seampb.BackupJobs)(nil), // 11: seam.v1.BackupJobs
+	(*seampb.Home)(nil),       // 12: seam.v1.Home
 }
 var file_internal_serve_backupapi_copier_proto_depIdxs = []int32{
 	8,  // 0: seam.copier.v1.CopyRequest.idle:type_name -> seam.v1.Idle
 	9,  // 1: seam.copier.v1.CopyRequest.encryption:type_name -> seam.v1.Encryption
 	10, // 2: seam.copier.v1.CopyResponse.spans:type_name -> seam.backup.v1.Span
-	11, // 3: seam.copier.v1.IdentifyResponse.home:type_name -> seam.v1.Home
-	0,  // 4: seam.copier.v1.Copier.Copy:input_type -> seam.copier.v1.CopyRequest
-	2,  // 5: seam.copier.v1.Copier.Progress:input_type -> seam.copier.v1.ProgressRequest
-	4,  // 6: seam.copier.v1.Copier.See:input_type -> seam.copier.v1.SeeRequest
-	6,  // 7: seam.copier.v1.Copier.Identify:input_type -> seam.copier.v1.IdentifyRequest
-	1,  // 8: seam.copier.v1.Copier.Copy:output_type -> seam.copier.v1.CopyResponse
-	3,  // 9: seam.copier.v1.Copier.Progress:output_type -> seam.copier.v1.ProgressResponse
-	5,  // 10: seam.copier.v1.Copier.See:output_type -> seam.copier.v1.SeeResponse
-	7,  // 11: seam.copier.v1.Copier.Identify:output_type -> seam.copier.v1.IdentifyResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 3: seam.copier.v1.SeeRequest.jobs:type_name -> seam.v1.BackupJobs
+	12, // 4: seam.copier.v1.IdentifyResponse.home:type_name -> seam.v1.Home
+	0,  // 5: seam.copier.v1.Copier.Copy:input_type -> seam.copier.v1.CopyRequest
+	2,  // 6: seam.copier.v1.Copier.Progress:input_type -> seam.copier.v1.ProgressRequest
+	4,  // 7: seam.copier.v1.Copier.See:input_type -> seam.copier.v1.SeeRequest
+	6,  // 8: seam.copier.v1.Copier.Identify:input_type -> seam.copier.v1.IdentifyRequest
+	1,  // 9: seam.copier.v1.Copier.Copy:output_type -> seam.copier.v1.CopyResponse
+	3,  // 10: seam.copier.v1.Copier.Progress:output_type -> seam.copier.v1.ProgressResponse
+	5,  // 11: seam.copier.v1.Copier.See:output_type -> seam.copier.v1.SeeResponse
+	7,  // 12: seam.copier.v1.Copier.Identify:output_type -> seam.copier.v1.IdentifyResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_serve_backupapi_copier_proto_init() }

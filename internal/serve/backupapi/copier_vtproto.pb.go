@@ -141,8 +141,13 @@ func (m *SeeRequest) CloneVT() *SeeRequest {
 	r.To = m.To
 	r.File = m.File
 	r.Claim = m.Claim
-	r.Mount = m.Mount
-	r.LatestFull = m.LatestFull
+	if rhs := m.Jobs; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *seampb.BackupJobs }); ok {
+			r.Jobs = vtpb.CloneVT()
+		} else {
+			r.Jobs = proto.Clone(rhs).(*seampb.BackupJobs)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -364,10 +369,11 @@ func (this *SeeRequest) EqualVT(that *SeeRequest) bool {
 	if this.Claim != that.Claim {
 		return false
 	}
-	if this.Mount != that.Mount {
-		return false
-	}
-	if this.LatestFull != that.LatestFull {
+	if equal, ok := interface{}(this.Jobs).(interface{ EqualVT(*seampb.BackupJobs) bool }); ok {
+		if !equal.EqualVT(that.Jobs) {
+			return false
+		}
+	} else if !proto.Equal(this.Jobs, that.Jobs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -758,16 +764,25 @@ func (m *SeeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LatestFull != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LatestFull))
-		i--
-		dAtA[i] = 0x31
-	}
-	if len(m.Mount) > 0 {
-		i -= len(m.Mount)
-		copy(dAtA[i:], m.Mount)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Mount)))
+	if m.Jobs != nil {
+		if vtmsg, ok := interface{}(m.Jobs).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Jobs)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -1076,12 +1091,15 @@ func (m *SeeRequest) SizeVT() (n int) {
 	if m.Claim {
 		n += 2
 	}
-	l = len(m.Mount)
-	if l > 0 {
+	if m.Jobs != nil {
+		if size, ok := interface{}(m.Jobs).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Jobs)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.LatestFull != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1856,9 +1874,9 @@ func (m *SeeRequest) UnmarshalVT(dAtA []byte) error {
 			m.Claim = bool(v != 0)
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Jobs", wireType)
 			}
-			var stringLen uint64
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1868,34 +1886,36 @@ func (m *SeeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mount = string(dAtA[iNdEx:postIndex])
+			if m.Jobs == nil {
+				m.Jobs = &seampb.BackupJobs{}
+			}
+			if unmarshal, ok := interface{}(m.Jobs).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Jobs); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LatestFull", wireType)
-			}
-			m.LatestFull = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LatestFull = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2903,9 +2923,9 @@ func (m *SeeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Claim = bool(v != 0)
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Jobs", wireType)
 			}
-			var stringLen uint64
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2915,38 +2935,36 @@ func (m *SeeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			if m.Jobs == nil {
+				m.Jobs = &seampb.BackupJobs{}
 			}
-			m.Mount = stringValue
+			if unmarshal, ok := interface{}(m.Jobs).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Jobs); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LatestFull", wireType)
-			}
-			m.LatestFull = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LatestFull = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,7 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	seampb.UnimplementedBackupsServer
+	seampb.UnimplementedArchivesServer
 	UnimplementedCopierServer
 
 	cfg    Config

@@ -34,7 +34,7 @@ func (s *Service) See(ctx context.Context, req *SeeRequest) (*SeeResponse, error
 	}
 	bucket, err := s.open(req.To)
 	if err == nil && req.Claim {
-		err = s.requireMount(ctx, bucket, req.To, req.Mount, req.LatestFull)
+		err = s.requireMounts(ctx, bucket, req.To, req.Jobs)
 	}
 	if err == nil && req.Claim {
 		err = backup.Claim(ctx, bucket, req.Cluster)
@@ -122,7 +122,7 @@ func (s *Service) claim(ctx context.Context, to string, e *seampb.Encryption, jo
 		ours, err := backup.Inspect(ctx, bucket, s.cfg.ClusterID())
 		if err != nil {
 			return found, err
-		} else if err := s.requireMount(ctx, bucket, to, j.GetMount(), j.GetLatestFull()); err != nil {
+		} else if err := s.requireMounts(ctx, bucket, to, jobs); err != nil {
 			return found, err
 		} else if !ours && j.GetFollow() && j.LatestFull != 0 && len(s.others()) == 0 {
 			return found, s.vacant() // no other node could tell a missing mount from a place that was emptied
@@ -135,7 +135,7 @@ func (s *Service) claim(ctx context.Context, to string, e *seampb.Encryption, jo
 		return found, err
 	})
 	switch {
-	case err == nil, errors.Is(err, errAliasUnknown), ctx.Err() == nil && !errors.Is(err, backup.ErrTaken) && s.claimedElsewhere(ctx, to, j):
+	case err == nil, errors.Is(err, errAliasUnknown), ctx.Err() == nil && !errors.Is(err, backup.ErrTaken) && s.claimedElsewhere(ctx, to, jobs):
 		return found, nil
 	case errors.Is(err, errNoAnswer):
 		return found, fmt.Errorf("%w %s", err, s.cfg.Addr)
@@ -148,7 +148,7 @@ func (s *Service) vacant() error {
 }
 
 // claimedElsewhere reports whether some other node can claim a place.
-func (s *Service) claimedElsewhere(ctx context.Context, to string, j *seampb.BackupJob) bool {
+func (s *Service) claimedElsewhere(ctx context.Context, to string, jobs *seampb.BackupJobs) bool {
 	ctx, cancel := context.WithTimeout(ctx, aliasWithin)
 	defer cancel()
 	others := s.others()
@@ -156,7 +156,7 @@ func (s *Service) claimedElsewhere(ctx context.Context, to string, j *seampb.Bac
 		return false
 	}
 	_, failures := hedge.First(ctx, len(others), 0, func(ctx context.Context, i int) (*SeeResponse, error) {
-		return nil, s.askToSee(ctx, others[i], &SeeRequest{Cluster: s.cfg.ClusterID(), To: to, File: backup.OwnerFile, Claim: true, Mount: j.GetMount(), LatestFull: j.GetLatestFull()})
+		return nil, s.askToSee(ctx, others[i], &SeeRequest{Cluster: s.cfg.ClusterID(), To: to, File: backup.OwnerFile, Claim: true, Jobs: jobs})
 	})
 	return len(failures) == 0
 }

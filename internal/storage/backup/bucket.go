@@ -159,6 +159,8 @@ func (f folder) Size(_ context.Context, name string) (int64, error) {
 	info, err := f.disk.Stat(f.path(name))
 	if err != nil {
 		return 0, err
+	} else if info.IsDir() { // another place may lie within this one
+		return 0, fmt.Errorf("%s is a folder: %w", f.path(name), fs.ErrNotExist)
 	}
 	return info.Size(), nil
 }

@@ -2,10 +2,13 @@ package place
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -45,17 +48,19 @@ func findCredentials() (*credentials.Credentials, error) {
 	}
 	creds := kept.creds
 	kept.Unlock()
-	if found, err := creds.GetWithContext(nil); err != nil {
-		return nil, fmt.Errorf("%w: this pod or machine got no credentials for its role: %v", backup.ErrAway, err)
-	} else if found.SignerType.IsAnonymous() {
-		return nil, noCredentials()
+	_, err := creds.GetWithContext(nil)
+	if err != nil && source == "role" {
+		err = fmt.Errorf("%w: this pod or machine got no credentials for its role: %v", backup.ErrAway, err)
 	}
-	return creds, nil
+	return creds, err
 }
 
 func newCredentials(ofRole bool) *credentials.Credentials {
 	if !ofRole {
-		return credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+		if found, err := new(credentials.EnvAWS).RetrieveWithCredContext(nil); err == nil && !found.SignerType.IsAnonymous() {
+			return credentials.NewEnvAWS()
+		}
+		return credentials.New(new(profile))
 	}
 	// The library has one endpoint for every kind of role, where AWS has a variable for each.
 	// Only STS may be reached by a proxy. One would answer for its own machine's role, and see a container's token.
@@ -66,6 +71,17 @@ func newCredentials(ofRole bool) *credentials.Credentials {
 		role.Endpoint = strings.TrimRight(os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT"), "/") // to which the library appends a path
 	}
 	return credentials.New(role)
+}
+
+// A profile fails if it has no credentials, where the library's chain would leave a request unsigned, and S3's refusal would seem final.
+type profile struct{ credentials.FileAWSCredentials }
+
+func (p *profile) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
+	found, err := p.FileAWSCredentials.RetrieveWithCredContext(cc)
+	if err != nil || found.AccessKeyID == "" {
+		return found, noCredentials(err)
+	}
+	return found, nil
 }
 
 // A lastingRole keeps credentials until they expire. The library renews them with a fifth of their life left, and drops them if that fails.
@@ -97,7 +113,11 @@ func (r *lastingRole) RetrieveWithCredContext(cc *credentials.CredContext) (cred
 	return credentials.Value{}, r.failure
 }
 
-func noCredentials() error {
+// noCredentials passes on no error of the file's parser, which may quote a secret.
+func noCredentials(cause error) error {
+	if ofProgram(cause) {
+		return fmt.Errorf("there are no credentials for S3, since the profile's credential_process has failed: %v", cause)
+	}
 	file := os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
 	if home, err := os.UserHomeDir(); file == "" && err == nil {
 		usual := filepath.Join(home, ".aws", "credentials")
@@ -111,4 +131,13 @@ func noCredentials() error {
 	_, err := os.ReadFile(file)
 	return fmt.Errorf("there are no credentials for S3 in %s: %w", file, cmp.Or(err, fmt.Errorf(
 		"it must be UTF-8 text, with aws_access_key_id and aws_secret_access_key in lower case under [%s]", cmp.Or(os.Getenv("AWS_PROFILE"), "default"))))
+}
+
+// ofProgram reports whether an error of the library's is about a profile's credential_process.
+func ofProgram(err error) bool {
+	if path, ok := errors.AsType[*fs.PathError](err); ok {
+		return path.Op == "fork/exec"
+	}
+	return errors.As(err, new(*exec.ExitError)) || errors.As(err, new(*exec.Error)) || errors.As(err, new(*json.SyntaxError)) ||
+		err != nil && err.Error() == "invalid credential process args"
 }

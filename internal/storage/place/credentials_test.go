@@ -181,3 +181,27 @@ func TestCredentialsOfAProgramAreKeptAndThoseOfAFileCanBeReplaced(t *testing.T) 
 		t.Errorf("the program's log is %q", log)
 	}
 }
+
+func TestProfileThatFailsSaysWhyAndLeavesNoRequestUnsigned(t *testing.T) {
+	withoutCredentials(t)
+	server := fakes3.Start(false)
+	defer server.Close()
+	file := written(t, "[default]\naws_access_key_id = first\naws_secret_access_key = s\n")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	b, err := Open(server.Place("p"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, program := range []string{"false", "false again", "no-such program", "/no/such program", "echo words"} {
+		if err := os.WriteFile(file, []byte("[default]\ncredential_process = "+program+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		} else if _, err := Open(server.Place("p")); err == nil || !strings.Contains(err.Error(), "credential_process") {
+			t.Errorf("%s: %v", program, err)
+		}
+	}
+	if err := os.Truncate(file, 0); err != nil { // as while it is rewritten
+		t.Fatal(err)
+	} else if _, err := b.Size(t.Context(), "a"); !errors.Is(err, backup.ErrAway) {
+		t.Error(err)
+	}
+}

@@ -1,30 +1,20 @@
 package place
 
 import (
-	"fmt"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
-// Mount names the file system on which a folder lies, or would lie if it were made. It is "" for S3.
-// The type is part of the name, since a container or a systemd unit keeps its own mount point when the share behind that is gone.
-func Mount(name string) string {
-	if !filepath.IsAbs(name) {
-		return ""
-	}
-	dir, err := filepath.EvalSymlinks(name)
-	for ; err != nil && name != "/"; dir, err = filepath.EvalSymlinks(name) {
-		name = filepath.Dir(name)
-	}
+func mountOf(dir string) (point string, kind int64, _ error) {
 	var fs unix.Statfs_t
-	if unix.Statfs(dir, &fs) != nil {
-		return ""
+	if err := unix.Statfs(dir, &fs); err != nil {
+		return "", 0, err
 	}
 	for dir != "/" && mountID(dir) == mountID(filepath.Dir(dir)) {
 		dir = filepath.Dir(dir)
 	}
-	return fmt.Sprintf("%s (type %x)", dir, fs.Type)
+	return dir, int64(fs.Type), nil
 }
 
 // mountID has the device too, since a kernel before 5.8 gives no ID.

@@ -2,5 +2,6 @@
 
 package place
 
-// Mount is known only on Linux.
-func Mount(string) string { return "" }
+import "errors"
+
+func mountOf(string) (point string, kind int64, _ error) { return "", 0, errors.ErrUnsupported }
