@@ -37,10 +37,17 @@ func ReadTail(ctx context.Context, b Bucket, since int64) (Tail, error) {
 // Latest returns the time of the place's newest manifest.
 func (t Tail) Latest() int64 { return t.names[len(t.names)-1].Timestamp }
 
-// Reach is ReadReach for a round that ends at a time. It reads no manifest if that is where the tail begins.
+// Reach is ReadReach for a round. If the tail has nothing new, it fails if the place has lost what was.
 func (t Tail) Reach(ctx context.Context, at int64) (r Reach, err error) {
-	if r.Fork, err = ReadFork(ctx, t.bucket); err != nil || t.Latest() == t.since {
-		r.Latest = t.Latest()
+	if t.Latest() == t.since {
+		lost, err := LostAfter(ctx, t.bucket, t.since)
+		if lost != nil {
+			return r, lost
+		} else if err != nil {
+			return r, err
+		}
+		r.Latest = t.since
+		r.Fork, err = ReadFork(ctx, t.bucket)
 		return r, err
 	}
 	h, err := ReadHistory(ctx, t.bucket, max(t.since-1, 0))

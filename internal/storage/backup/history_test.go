@@ -255,6 +255,13 @@ func TestLossOfAnyManifestShows(t *testing.T) {
 			if err == nil && im.at != 40 || err != nil && !strings.Contains(err.Error(), "pass --at") {
 				t.Errorf("without %s, a restore gives %v, %v", files[lost], im, err)
 			}
+			if lost == 3 && last != inPart {
+				tail, err := ReadTail(t.Context(), s.bucket, 30)
+				must(t, err)
+				if _, err := tail.Reach(t.Context(), 30); !errors.As(err, new(*Break)) {
+					t.Errorf("without %s, a standby finds %v", files[lost], err)
+				}
+			}
 			if _, err := Prune(t.Context(), s.bucket, 100); lost == 3 && last != inPart && !errors.As(err, new(*Break)) {
 				t.Errorf("without %s, a prune gives %v", files[lost], err)
 			}

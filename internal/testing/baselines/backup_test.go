@@ -141,7 +141,7 @@ func testFollowing(t *testing.T, archive string) {
 	must(t, err)
 	defer db.Close()
 	// Unpacked folders are copies. Once it is resumed, the job goes on from where it was, and follows with no further command.
-	c.WaitStatus("the job to be paused", func(s *seampb.StatusResponse) bool { return strings.Contains(s.Backups[0].Error, "it is paused") })
+	c.WaitStatus("the job to be paused", func(s *seampb.StatusResponse) bool { return strings.Contains(s.String(), "it is paused") })
 	seam(t, c, "Backed up what had changed", "backup", "--to", "/proc/self/cwd/place")
 	now, err := db.CoveringInstant(t.Context(), client.Span{})
 	must(t, err)
