@@ -108,4 +108,6 @@ func TestArchiveOfTwoClustersGivesWhatWasSavedLast(t *testing.T) {
 	}
 	s.feeding(printed).ok("import", "-")
 	s.prints("right\n", "get", "j/1")
+	s.backup(to)
+	s.mentions("leaves out the place's archive", "backup", "verify", to)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/seamkv/seam/internal/ops/archive"
 	"github.com/seamkv/seam/internal/storage/backup"
 	"github.com/seamkv/seam/internal/storage/place"
 )
@@ -127,11 +128,14 @@ func newBackupVerify() *cobra.Command {
 			fmt.Fprintln(s.err, "warning: the place is not encrypted, so the identity was not used")
 		}
 		result := map[string]any{"ok": true, "encrypted": encrypted, "manifests": len(timeline), "timestamp": stamp(timeline.Latest().Timestamp)}
+		text := "Nothing is damaged or missing."
 		if len(reach.Doubts) > 0 {
-			result["doubts"] = reach.Doubts
-			return s.print(result, "Checked %s, and all their data. Nothing is damaged, but see the warning.", plural(len(timeline), "manifest"))
+			result["doubts"], text = reach.Doubts, "Nothing is damaged, but see the warning."
 		}
-		return s.print(result, "Checked %s, and all the data. Nothing is damaged or missing.", plural(len(timeline), "manifest"))
+		if begun, err := archive.Begun(ctx, bucket); begun || err != nil {
+			text += ` That leaves out the place's archive, which "seam archive cat" checks.`
+		}
+		return s.print(result, "Checked %s, and all the data. %s", plural(len(timeline), "manifest"), text)
 	})
 	addIdentity(cmd)
 	return cmd

@@ -19,3 +19,6 @@ Nor can the restore protect itself. To copy or open every file first takes time 
 To refuse such a restore would make it fail every time, and a place that nobody can write to could never be restored.
 
 **The expected failure** is `prune-beside-a-read-only-restore`, in `TestPruneSparesARestoreThatCanWriteNothing`.
+
+**Weighed for 0.5, and not built:** a prune in two steps, which withdraws the times and deletes their files a day later. That would close it.
+But a prune could then no longer free a full place, and every place would keep a day more, to spare a restore of a time that its operator has asked to delete. That restore fails with an error, and gives no wrong data.

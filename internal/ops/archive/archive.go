@@ -198,7 +198,12 @@ func (r Run) save(ctx context.Context, part []client.Item, at int64) error {
 	if err := r.readBack(ctx, file, part); err != nil {
 		return fmt.Errorf("the place does not give back what was written there: %w", err)
 	}
-	return backup.WriteMark(ctx, r.Place, file+receiptSuffix)
+	for _, receipt := range receiptsOf(file) {
+		if err := backup.WriteMark(ctx, r.Place, receipt); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readBack reads a file as Read will.

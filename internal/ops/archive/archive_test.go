@@ -259,3 +259,17 @@ func TestRunSlowerThanTheHistoryEnds(t *testing.T) {
 		t.Error(len(saved), err)
 	}
 }
+
+func TestCopyThatIsCutShortDoesNotPassForTheArchive(t *testing.T) {
+	f := start(t, nil)
+	f.put(numbered("j/%03d=v", 300)...)
+	_, err := f.run("j/", f.place)
+	f.must(err)
+	parts, _ := filepath.Glob(filepath.Join(f.dir, "archive-*"))
+	for _, file := range slices.Backward(parts) {
+		f.must(os.Remove(file))
+		if rows, err := f.cat("j/"); err == nil && len(rows) != 300 {
+			t.Fatalf("without the files from %s on, it has %d keys", file, len(rows))
+		}
+	}
+}

@@ -18,6 +18,8 @@ const (
 	// PlaceMark tells an archive of no keys from a place that is misspelled.
 	PlaceMark     = "archive"
 	receiptSuffix = ".saved"
+	// A part's second receipt sorts before all parts, so that a copy which is cut short does not lose both.
+	earlyPrefix = PlaceMark + "+"
 	// A file's name has the first namedBytes of its run's prefix, so that a reader opens only those that it needs.
 	namedBytes = 48
 )
@@ -31,6 +33,18 @@ type name struct {
 func nameOf(prefix []byte, cluster string, at int64, unique string) name {
 	prefix = prefix[:min(len(prefix), namedBytes)]
 	return name{fmt.Sprintf("%s-%x-%019d-%s-%s", PlaceMark, prefix, at, unique, cluster), cluster, prefix}
+}
+
+func receiptsOf(file string) []string {
+	return []string{file + receiptSuffix, earlyPrefix + strings.TrimPrefix(file, PlaceMark+"-")}
+}
+
+// partOf undoes receiptsOf, and leaves any other file's name alone.
+func partOf(file string) (part string, isReceipt bool) {
+	if rest, early := strings.CutPrefix(file, earlyPrefix); early {
+		return PlaceMark + "-" + rest, true
+	}
+	return strings.CutSuffix(file, receiptSuffix)
 }
 
 // parseName refuses a receipt, and a file that is being written.

@@ -121,7 +121,7 @@ func (r Reader) parts(ctx context.Context) ([]*part, error) {
 	}
 	receipted, seen := map[string]bool{}, map[string]bool{}
 	for _, file := range files {
-		file, isReceipt := strings.CutSuffix(file, receiptSuffix)
+		file, isReceipt := partOf(file)
 		if n, ok := parseName(file); ok {
 			receipted[file], seen[n.cluster] = receipted[file] || isReceipt, true
 		}
@@ -164,7 +164,7 @@ func (p *part) open(ctx context.Context, b backup.Bucket, hasReceipt bool) (err 
 		}
 	}
 	if p.span, err = spanIn(ctx, b, p.file); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the file %s was saved, and is missing; to read the rest without its keys, delete its receipt, which ends in %s", p.file, receiptSuffix)
+		return fmt.Errorf("the file %s was saved, and is missing; to read the rest without its keys, delete its receipts, %s", p.file, strings.Join(receiptsOf(p.file), " and "))
 	}
 	return err
 }

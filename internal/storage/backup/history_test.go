@@ -332,3 +332,24 @@ func TestPruneLeavesNoReceiptOfALostManifest(t *testing.T) {
 		}
 	}
 }
+
+// Two jobs of one cluster have written by turns, under two names for the place. That was long ago, and their files are archived.
+func TestArchivedManifestsOfTwoJobsAreNoRivals(t *testing.T) {
+	for _, others := range []int{0, maxAuthors} {
+		one := newScribe(t, true)
+		files := []string{one.write(full, 10)}
+		two := *one
+		two.id = 3
+		for at := int64(12); at < 30; at += 4 {
+			files = append(files, one.write(changes, at), two.write(changes, at+2))
+		}
+		for i := range others {
+			two.authors.Note(uint32(10+i), fmt.Sprint(i), int64(100+i))
+		}
+		two.write(full, 1000)
+		reach, err := ReadReach(t.Context(), without{one.bucket, files, false, new(int)}, 0)
+		if err != nil || reach.Fork != 0 || (len(reach.Doubts) > 0) != (others > 0) {
+			t.Errorf("after %d other backups: %v, %v", others, reach, err)
+		}
+	}
+}

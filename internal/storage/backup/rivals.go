@@ -25,7 +25,7 @@ func (r *Rivals) Error() string {
 // A verdict has the rivals that parted first, if there are any.
 type verdict struct {
 	rivals *Rivals
-	// doubt is set if two times have no receipts, and too little can be read of them to judge.
+	// doubt is set if the names do not link two times, and too little can be read to judge them.
 	doubt string
 }
 
@@ -146,7 +146,7 @@ func (t *trial) compare(x, y int, follows int64) (kinship, Fork) {
 	}
 	skips, first, second := follows != 0 && follows < a.Timestamp, t.signed(x), t.signed(y)
 	// A copy of a running machine has its author too. A round that was given up is known by its very time, as the author's last.
-	exact := skips && (first.Author == second.Author || by > y)
+	exact := skips && (first.Author == second.Author || second.Author == 0)
 	knows := func(all *Authors, m *Manifest) bool { return all.vouch(m) && (!exact || all.Ran(m.Timestamp)) }
 	switch {
 	case t.vanished, earlier != nil && later != nil && earlier.Cluster != later.Cluster: // two clusters get an error of their own
@@ -154,6 +154,8 @@ func (t *trial) compare(x, y int, follows int64) (kinship, Fork) {
 	case knows(earlier.GetAuthors(), second), knows(all, first) && (by == y || all.vouch(second)):
 		return kin, 0
 	case skips && t.of02(y) && t.of02(t.firstAfter(follows)): // release 0.2 could run two jobs in a place
+		return unknown, 0
+	case skips && by > y && a.Timestamp <= all.Forgotten: // the only manifest that could vouch for it is archived
 		return unknown, 0
 	case skips, all.Disown(first), all.Disown(second):
 	case all != nil && a.Timestamp <= all.Forgotten, earlier != nil && later != nil && b.Full(): // the writer knew more than it could say
