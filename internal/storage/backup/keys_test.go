@@ -50,7 +50,7 @@ func TestWritersKeyOpensOutlinesAndNoData(t *testing.T) {
 
 // The second writer comes after the first, or between its look and its mark.
 func TestOnlyOneKindOfWriterClaimsAPlace(t *testing.T) {
-	identity, _ := age.GenerateX25519Identity()
+	identity, _ := age.GenerateHybridIdentity()
 	e, err := NewEncryption([]string{identity.Recipient().String()})
 	must(t, err)
 	for _, kinds := range [][2]*seampb.Encryption{{nil, e}, {e, nil}} {
