@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/ops/local/localtest"
@@ -200,4 +202,78 @@ func TestImportKeepsSequenceNumbers(t *testing.T) {
 	s.ok("del", "acct/alice")
 	s.ok("import", file)
 	s.mentions(`"sequence":3`, "export", "--prefix", "acct/")
+}
+
+// A node of release 0.4 would halt at a write that sets a version, so none is made until the upgrade.
+func TestUndoBeforeTheUpgradeNamesTheCounters(t *testing.T) {
+	t.Parallel()
+	cluster, s := startCluster(t, local.Config{Nodes: 1, Settings: []string{"node.max-version=4"}})
+	for _, key := range []string{"acct/alice", "acct/alice", "acct/new"} {
+		s.ok("add", key, "1")
+	}
+	s.ok("put", "acct/note", "text")
+	plain := s.ok("export", "--prefix", "acct/")
+	at := fmt.Sprint(decode[item](s, "timestamp", "del-range", "--prefix", "acct/").Timestamp)
+	s.stdin = s.ok("export", "--prefix", "acct/", "--deleted-from", at)
+	for range 2 {
+		if _, said, code := s.run("import", "-"); code != 3 || strings.Count(said, "not back") != 1 || !strings.Contains(said, "seam upgrade") {
+			t.Errorf("the undo exits with %d, and says %s", code, said)
+		}
+		s.prints("acct/new\t1\nacct/note\ttext\n", "scan", "--prefix", "acct/")
+	}
+	s.stdin = plain
+	s.warns("sequence numbers of 1 counter", "import", "-")
+
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
+	must(t, err)
+	defer c.Close()
+	if _, err := c.Mutate(t.Context(), []byte("k"), &seampb.Mutation{Kind: seampb.Mutation_PUT, LeastVersion: 2}); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("a write that sets a version gives %v", err)
+	}
+	s.ok("cursor", "create", "w", "--prefix", "j/")
+	s.ok("cursor", "drop", "w")
+	s.fails(3, "no such cursor", "cursor", "drop", "w")
+}
+
+// Such a key's writes with request IDs become transactions, which cannot set a version.
+func TestUndoOfAKeyWithNoRoomForRequestIDs(t *testing.T) {
+	t.Parallel()
+	cluster, s := startCluster(t, local.Config{Nodes: 1, Settings: []string{"request.max-bytes=64KiB", "range.max-bytes=32KiB", "range.min-bytes=1KiB"}})
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
+	must(t, err)
+	defer c.Close()
+	key, adds := []byte("fees"), 0
+	probe := &seampb.Mutation{Kind: seampb.Mutation_PUT, LeastVersion: 1, Conditions: []*seampb.Condition{client.ValueIs(nil)}}
+	eventually(t, "the key has no room", func() bool {
+		var paying sync.WaitGroup
+		for range 500 {
+			adds++
+			id := client.RequestID(fmt.Sprint(adds))
+			paying.Go(func() {
+				if _, err := c.Add(t.Context(), key, 1, id); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		paying.Wait()
+		_, err := c.Mutate(t.Context(), key, probe, client.RequestID(fmt.Sprint("probe-", adds)))
+		return errors.Is(err, client.ErrRefused)
+	})
+	s.stdin = s.ok("export", "--prefix", "fees", "--deleted-from", fmt.Sprint(decode[item](s, "timestamp", "del", "fees").Timestamp))
+	s.prints("Wrote 1 key.\n", "import", "-")
+	s.mentions(fmt.Sprintf(`"sequence":%d`, adds), "export", "--prefix", "fees")
+}
+
+// A backup has an older value than the one that was lost, which must not pass for that.
+func TestUndoAfterARestoreOfAnOlderValueFails(t *testing.T) {
+	eachUndo(t, func(m *mishap) {
+		must(m.T, m.pay(10))
+		older := fmt.Sprint(decode[item](m.shell, "timestamp", "backup", "--to", m.place).Timestamp)
+		must(m.T, m.pay(10))
+		m.deleteAll()
+		m.ok("restore", "--from", m.place, "--prefix", "acct/", "--at", older)
+		if said := m.undo(3, "an older value"); strings.Contains(said, "seam add") {
+			m.Errorf("it advises an add of money that is partly there: %s", said)
+		}
+	})
 }

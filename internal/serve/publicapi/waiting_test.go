@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -74,6 +75,26 @@ func TestWritesThatWaitLeaveRoomForOthersAnswers(t *testing.T) {
 			t.Fatalf("only %d transactions of other keys were served", served)
 		}
 	}
+}
+
+// A package gives each attempt half a second, and sends those that have failed with the next ones.
+func TestBriefBatchGetsPastTransactionsThatWait(t *testing.T) {
+	c, api := startSmallest(t)
+	must(t, c.client().Split(t.Context(), []byte("z")))
+	c.ask(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: []byte("z"), Restore: &seampb.RestoreStep{Phase: seampb.Restoration_CLOSED}}})
+	c.ask(&seampb.Request{Write: bystep.New("z", 1).Lock("locked")})
+	batch := new(apipb.BatchCommitRequest)
+	for _, key := range append(slices.Repeat([]string{"locked"}, 40), "free") {
+		batch.Transactions = append(batch.Transactions, &apipb.Transaction{Operations: []*apipb.Operation{{Kind: &apipb.Operation_Get_{Get: &apipb.Operation_Get{Key: key}}}}})
+	}
+	for began := time.Now(); time.Since(began) < time.Minute; {
+		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
+		answer, err := api.BatchCommit(ctx, batch)
+		if cancel(); err == nil && answer.Outcomes[40].GetCommitted() != nil {
+			return
+		}
+	}
+	t.Error("the transaction of another key was never served")
 }
 
 // deadlines is a response that ends its request once it has two lines, and keeps the deadline of its writes.
