@@ -852,7 +852,9 @@ type WatchResponse struct {
 	// next response goes on with the same timestamp: a transaction may then be half sent.
 	Checkpoint int64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The checkpoint and its cluster, as text to save and resume from. It is empty if the checkpoint is 0.
-	Position      string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The first response to a watch of a cursor has its span. Resume with that, since the name may come to mean other keys.
+	Span          *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +908,13 @@ func (x *WatchResponse) GetPosition() string {
 		return x.Position
 	}
 	return ""
+}
+
+func (x *WatchResponse) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
 }
 
 // What one write did to one key.
@@ -3716,13 +3725,14 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x06cursor\x18\t \x01(\tH\x02R\x06cursor\x88\x01\x01B\b\n" +
 	"\x06_afterB\v\n" +
 	"\t_positionB\t\n" +
-	"\a_cursor\"z\n" +
+	"\a_cursor\"\xa1\x01\n" +
 	"\rWatchResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.seam.api.v1.ChangeR\achanges\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\x03R\n" +
 	"checkpoint\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\tR\bposition\"\x94\x01\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\x12%\n" +
+	"\x04span\x18\x04 \x01(\v2\x11.seam.api.v1.SpanR\x04span\"\x94\x01\n" +
 	"\x06Change\x12%\n" +
 	"\x04item\x18\x01 \x01(\v2\x11.seam.api.v1.ItemR\x04item\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12-\n" +
@@ -4108,75 +4118,76 @@ var file_api_apipb_api_proto_depIdxs = []int32{
 	32, // 0: seam.api.v1.BatchGetResponse.results:type_name -> seam.api.v1.Result
 	3,  // 1: seam.api.v1.ScanResponse.items:type_name -> seam.api.v1.Item
 	11, // 2: seam.api.v1.WatchResponse.changes:type_name -> seam.api.v1.Change
-	3,  // 3: seam.api.v1.Change.item:type_name -> seam.api.v1.Item
-	3,  // 4: seam.api.v1.Change.previous:type_name -> seam.api.v1.Item
-	30, // 5: seam.api.v1.CreateCursorRequest.span:type_name -> seam.api.v1.Span
-	12, // 6: seam.api.v1.ListCursorsResponse.cursors:type_name -> seam.api.v1.Cursor
-	0,  // 7: seam.api.v1.Comparison.relation:type_name -> seam.api.v1.Comparison.Relation
-	19, // 8: seam.api.v1.PutRequest.conditions:type_name -> seam.api.v1.Comparison
-	19, // 9: seam.api.v1.DeleteRequest.conditions:type_name -> seam.api.v1.Comparison
-	3,  // 10: seam.api.v1.WriteResponse.previous:type_name -> seam.api.v1.Item
-	28, // 11: seam.api.v1.Transaction.conditions:type_name -> seam.api.v1.Condition
-	31, // 12: seam.api.v1.Transaction.operations:type_name -> seam.api.v1.Operation
-	31, // 13: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
-	30, // 14: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
-	19, // 15: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
-	29, // 16: seam.api.v1.Condition.commit_time:type_name -> seam.api.v1.Period
-	41, // 17: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
-	42, // 18: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
-	44, // 19: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
-	45, // 20: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
-	30, // 21: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
-	30, // 22: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
-	3,  // 23: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
-	3,  // 24: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
-	32, // 25: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
-	27, // 26: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
-	47, // 27: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
-	1,  // 28: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
-	2,  // 29: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
-	43, // 30: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
-	43, // 31: seam.api.v1.Operation.Put.key_fields:type_name -> seam.api.v1.Operation.Field
-	46, // 32: seam.api.v1.Operation.Add.wide:type_name -> seam.api.v1.Operation.Wide
-	33, // 33: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
-	40, // 34: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
-	4,  // 35: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
-	5,  // 36: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
-	7,  // 37: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
-	20, // 38: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
-	21, // 39: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
-	23, // 40: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
-	25, // 41: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
-	27, // 42: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
-	34, // 43: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
-	36, // 44: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
-	38, // 45: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
-	9,  // 46: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
-	13, // 47: seam.api.v1.Seam.CreateCursor:input_type -> seam.api.v1.CreateCursorRequest
-	14, // 48: seam.api.v1.Seam.AdvanceCursor:input_type -> seam.api.v1.AdvanceCursorRequest
-	15, // 49: seam.api.v1.Seam.ListCursors:input_type -> seam.api.v1.ListCursorsRequest
-	17, // 50: seam.api.v1.Seam.DropCursor:input_type -> seam.api.v1.DropCursorRequest
-	3,  // 51: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
-	6,  // 52: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
-	8,  // 53: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
-	22, // 54: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
-	22, // 55: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
-	24, // 56: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
-	26, // 57: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
-	33, // 58: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
-	35, // 59: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
-	37, // 60: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
-	39, // 61: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
-	10, // 62: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
-	12, // 63: seam.api.v1.Seam.CreateCursor:output_type -> seam.api.v1.Cursor
-	12, // 64: seam.api.v1.Seam.AdvanceCursor:output_type -> seam.api.v1.Cursor
-	16, // 65: seam.api.v1.Seam.ListCursors:output_type -> seam.api.v1.ListCursorsResponse
-	18, // 66: seam.api.v1.Seam.DropCursor:output_type -> seam.api.v1.DropCursorResponse
-	51, // [51:67] is the sub-list for method output_type
-	35, // [35:51] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 3: seam.api.v1.WatchResponse.span:type_name -> seam.api.v1.Span
+	3,  // 4: seam.api.v1.Change.item:type_name -> seam.api.v1.Item
+	3,  // 5: seam.api.v1.Change.previous:type_name -> seam.api.v1.Item
+	30, // 6: seam.api.v1.CreateCursorRequest.span:type_name -> seam.api.v1.Span
+	12, // 7: seam.api.v1.ListCursorsResponse.cursors:type_name -> seam.api.v1.Cursor
+	0,  // 8: seam.api.v1.Comparison.relation:type_name -> seam.api.v1.Comparison.Relation
+	19, // 9: seam.api.v1.PutRequest.conditions:type_name -> seam.api.v1.Comparison
+	19, // 10: seam.api.v1.DeleteRequest.conditions:type_name -> seam.api.v1.Comparison
+	3,  // 11: seam.api.v1.WriteResponse.previous:type_name -> seam.api.v1.Item
+	28, // 12: seam.api.v1.Transaction.conditions:type_name -> seam.api.v1.Condition
+	31, // 13: seam.api.v1.Transaction.operations:type_name -> seam.api.v1.Operation
+	31, // 14: seam.api.v1.Transaction.otherwise:type_name -> seam.api.v1.Operation
+	30, // 15: seam.api.v1.Condition.span:type_name -> seam.api.v1.Span
+	19, // 16: seam.api.v1.Condition.is:type_name -> seam.api.v1.Comparison
+	29, // 17: seam.api.v1.Condition.commit_time:type_name -> seam.api.v1.Period
+	41, // 18: seam.api.v1.Operation.get:type_name -> seam.api.v1.Operation.Get
+	42, // 19: seam.api.v1.Operation.put:type_name -> seam.api.v1.Operation.Put
+	44, // 20: seam.api.v1.Operation.delete:type_name -> seam.api.v1.Operation.Delete
+	45, // 21: seam.api.v1.Operation.add:type_name -> seam.api.v1.Operation.Add
+	30, // 22: seam.api.v1.Operation.scan:type_name -> seam.api.v1.Span
+	30, // 23: seam.api.v1.Operation.delete_span:type_name -> seam.api.v1.Span
+	3,  // 24: seam.api.v1.Result.item:type_name -> seam.api.v1.Item
+	3,  // 25: seam.api.v1.Result.items:type_name -> seam.api.v1.Item
+	32, // 26: seam.api.v1.CommitResponse.results:type_name -> seam.api.v1.Result
+	27, // 27: seam.api.v1.BatchCommitRequest.transactions:type_name -> seam.api.v1.Transaction
+	47, // 28: seam.api.v1.BatchCommitResponse.outcomes:type_name -> seam.api.v1.BatchCommitResponse.Outcome
+	1,  // 29: seam.api.v1.RequestStatusResponse.state:type_name -> seam.api.v1.RequestStatusResponse.State
+	2,  // 30: seam.api.v1.Error.reason:type_name -> seam.api.v1.Error.Reason
+	43, // 31: seam.api.v1.Operation.Put.fields:type_name -> seam.api.v1.Operation.Field
+	43, // 32: seam.api.v1.Operation.Put.key_fields:type_name -> seam.api.v1.Operation.Field
+	46, // 33: seam.api.v1.Operation.Add.wide:type_name -> seam.api.v1.Operation.Wide
+	33, // 34: seam.api.v1.BatchCommitResponse.Outcome.committed:type_name -> seam.api.v1.CommitResponse
+	40, // 35: seam.api.v1.BatchCommitResponse.Outcome.error:type_name -> seam.api.v1.Error
+	4,  // 36: seam.api.v1.Seam.Get:input_type -> seam.api.v1.GetRequest
+	5,  // 37: seam.api.v1.Seam.BatchGet:input_type -> seam.api.v1.BatchGetRequest
+	7,  // 38: seam.api.v1.Seam.Scan:input_type -> seam.api.v1.ScanRequest
+	20, // 39: seam.api.v1.Seam.Put:input_type -> seam.api.v1.PutRequest
+	21, // 40: seam.api.v1.Seam.Delete:input_type -> seam.api.v1.DeleteRequest
+	23, // 41: seam.api.v1.Seam.Add:input_type -> seam.api.v1.AddRequest
+	25, // 42: seam.api.v1.Seam.Transfer:input_type -> seam.api.v1.TransferRequest
+	27, // 43: seam.api.v1.Seam.Commit:input_type -> seam.api.v1.Transaction
+	34, // 44: seam.api.v1.Seam.BatchCommit:input_type -> seam.api.v1.BatchCommitRequest
+	36, // 45: seam.api.v1.Seam.RequestStatus:input_type -> seam.api.v1.RequestStatusRequest
+	38, // 46: seam.api.v1.Seam.Now:input_type -> seam.api.v1.NowRequest
+	9,  // 47: seam.api.v1.Seam.Watch:input_type -> seam.api.v1.WatchRequest
+	13, // 48: seam.api.v1.Seam.CreateCursor:input_type -> seam.api.v1.CreateCursorRequest
+	14, // 49: seam.api.v1.Seam.AdvanceCursor:input_type -> seam.api.v1.AdvanceCursorRequest
+	15, // 50: seam.api.v1.Seam.ListCursors:input_type -> seam.api.v1.ListCursorsRequest
+	17, // 51: seam.api.v1.Seam.DropCursor:input_type -> seam.api.v1.DropCursorRequest
+	3,  // 52: seam.api.v1.Seam.Get:output_type -> seam.api.v1.Item
+	6,  // 53: seam.api.v1.Seam.BatchGet:output_type -> seam.api.v1.BatchGetResponse
+	8,  // 54: seam.api.v1.Seam.Scan:output_type -> seam.api.v1.ScanResponse
+	22, // 55: seam.api.v1.Seam.Put:output_type -> seam.api.v1.WriteResponse
+	22, // 56: seam.api.v1.Seam.Delete:output_type -> seam.api.v1.WriteResponse
+	24, // 57: seam.api.v1.Seam.Add:output_type -> seam.api.v1.AddResponse
+	26, // 58: seam.api.v1.Seam.Transfer:output_type -> seam.api.v1.TransferResponse
+	33, // 59: seam.api.v1.Seam.Commit:output_type -> seam.api.v1.CommitResponse
+	35, // 60: seam.api.v1.Seam.BatchCommit:output_type -> seam.api.v1.BatchCommitResponse
+	37, // 61: seam.api.v1.Seam.RequestStatus:output_type -> seam.api.v1.RequestStatusResponse
+	39, // 62: seam.api.v1.Seam.Now:output_type -> seam.api.v1.NowResponse
+	10, // 63: seam.api.v1.Seam.Watch:output_type -> seam.api.v1.WatchResponse
+	12, // 64: seam.api.v1.Seam.CreateCursor:output_type -> seam.api.v1.Cursor
+	12, // 65: seam.api.v1.Seam.AdvanceCursor:output_type -> seam.api.v1.Cursor
+	16, // 66: seam.api.v1.Seam.ListCursors:output_type -> seam.api.v1.ListCursorsResponse
+	18, // 67: seam.api.v1.Seam.DropCursor:output_type -> seam.api.v1.DropCursorResponse
+	52, // [52:68] is the sub-list for method output_type
+	36, // [36:52] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_apipb_api_proto_init() }

@@ -137,6 +137,14 @@ func TestFeedAndCursorsOverHTTP(t *testing.T) {
 	s.ok("import", "-")
 	s.ok("put", "k", "elsewhere")
 	s.ok("archive", "--prefix", "j/", "--to", t.TempDir())
+	var first struct {
+		Span struct {
+			Start []byte `json:"start_bytes"`
+		}
+	}
+	if must(t, json.NewDecoder(call("watch?cursor=w", "", 200)).Decode(&first)); string(first.Span.Start) != "j/" {
+		t.Errorf("the feed of a cursor begins with the span %q", first.Span)
+	}
 	position := ""
 	for _, query := range []string{"prefix=j/&after=" + made.Timestamp, "cursor=w", "cursor=w&position=" + made.Position} {
 		lines, got := bufio.NewScanner(call("watch?"+query, "", 200)), ""

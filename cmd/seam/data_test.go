@@ -2,10 +2,12 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
@@ -178,5 +180,18 @@ func TestAppliedWriteDoesNotExitAsAFailure(t *testing.T) {
 				t.Errorf("seam %s > %s: %v", line, out.Name(), err)
 			}
 		}
+	}
+}
+
+func TestPutWaitsForItsInputOutsideItsTimeout(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("put", "report", "old")
+	cmd := s.command("put", "report", "--stdin", "--timeout", "8s")
+	input, producer := io.Pipe()
+	cmd.Stdin = input
+	time.AfterFunc(9*time.Second, func() { producer.Close() })
+	if said, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, said)
 	}
 }

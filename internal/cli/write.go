@@ -57,18 +57,19 @@ func newPut() *cobra.Command {
 	ifAbsent := cmd.Flags().Bool("if-absent", false, "only if the key does not exist")
 	ifValue := cmd.Flags().String("if-value", "", "only if the key holds `OLD`")
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-value")
-	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+	var value []byte
+	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
 		if *stdin == (len(args) == 2) {
 			return invalid(errors.New(`give either a VALUE or --stdin (see "seam put --help")`))
+		} else if *stdin { // before the timeout begins, which is for the cluster
+			value, err = io.ReadAll(cmd.InOrStdin())
 		}
-		return nil
+		return err
 	}
-	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) (err error) {
-		key, value := args[0], args[len(args)-1]
-		if *stdin {
-			if value, err = io.ReadAll(cmd.InOrStdin()); err != nil {
-				return err
-			}
+	return dataCommand(cmd, requestTimeout, func(ctx context.Context, s *session, c *client.Client, args [][]byte) error {
+		key := args[0]
+		if !*stdin {
+			value = args[1]
 		}
 		op := client.OpPut(key, value, id())
 		if *ifAbsent {

@@ -85,6 +85,9 @@ class Feed:
     def _take(self, response: wire.WatchResponse) -> Changes | None:
         if response.checkpoint and not response.position:
             raise UnavailableError("REFUSED", "the node's release is older than this package, and gives a feed no position")
+        if response.HasField("span"):  # the cursor's name may come to mean other keys
+            self._request.ClearField("cursor")
+            self._request.start_bytes, self._request.end_bytes = response.span.start_bytes, response.span.end_bytes
         known = max(0, self._delivered - self._received)
         fresh = [Change(item_of(change.item), change.deleted, previous_of(change), change.archived) for change in response.changes[known:]]
         self._received += len(response.changes)

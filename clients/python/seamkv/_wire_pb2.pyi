@@ -586,14 +586,16 @@ class WatchRequest(_message.Message):
     def __init__(self, start: _Optional[str] = ..., start_bytes: _Optional[bytes] = ..., end: _Optional[str] = ..., end_bytes: _Optional[bytes] = ..., prefix: _Optional[str] = ..., after: _Optional[int] = ..., return_previous: bool = ..., position: _Optional[str] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class WatchResponse(_message.Message):
-    __slots__ = ["changes", "checkpoint", "position"]
+    __slots__ = ["changes", "checkpoint", "position", "span"]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    SPAN_FIELD_NUMBER: _ClassVar[int]
     changes: _containers.RepeatedCompositeFieldContainer[Change]
     checkpoint: int
     position: str
-    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., checkpoint: _Optional[int] = ..., position: _Optional[str] = ...) -> None: ...
+    span: Span
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., checkpoint: _Optional[int] = ..., position: _Optional[str] = ..., span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
 
 class WriteResponse(_message.Message):
     __slots__ = ["found", "previous", "timestamp"]

@@ -42,6 +42,7 @@ class Fake:
         self.steps = list(steps)
         self.batches: list[tuple[int, list[wire.Transaction]]] = []
         self.readings = 0
+        self.watches: list[wire.WatchRequest] = []
         self.first_peers: dict[int, str] = {}
         # The as_of of the calls on cursors.
         self.moments: set[int] = set()
@@ -95,13 +96,15 @@ class Fake:
         context.abort(grpc.StatusCode.UNAVAILABLE, "broken")
 
     def watch(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
-        position = wire.WatchRequest.FromString(request).position
+        asked = wire.WatchRequest.FromString(request)
+        self.watches.append(asked)
+        position, span = asked.position, {"start_bytes": b"a"} if asked.cursor else None
         for keys, checkpoint in FEEDS.get(position, []):
             if keys.startswith("-"):
                 keys = keys[1:]
                 time.sleep(1.2)
             changes, reached = [{"item": {"key": key}} for key in keys], f"{checkpoint}@c" if checkpoint else ""
-            yield wire.WatchResponse(changes=changes, checkpoint=checkpoint, position=reached).SerializeToString()
+            yield wire.WatchResponse(changes=changes, checkpoint=checkpoint, position=reached, span=span).SerializeToString()
         if position:
             hang(context)
 
@@ -195,6 +198,11 @@ class Retries(unittest.TestCase):
             if batch.checkpoint == 3:
                 break
         self.assertEqual(seen, "abcde")
+
+    def test_a_cursors_feed_resumes_by_its_span(self) -> None:
+        fake = Fake(self)
+        next(batch for batch in fake.seam.watch(cursor="c") if batch.checkpoint == 2)
+        self.assertEqual((fake.watches[-1].HasField("cursor"), fake.watches[-1].start_bytes), (False, b"a"))
 
     def test_a_feed_gets_through_slow_rounds_of_one_timestamp(self) -> None:
         next(batch for batch in Fake(self).seam.watch(position="5@c") if batch.checkpoint == 6)

@@ -96,9 +96,13 @@ export class Feed {
         if (next instanceof Failure) {
           return this.nodes.closed ? undefined : next;
         }
-        const { changes, checkpoint, position } = next;
+        const { changes, checkpoint, position, span } = next;
         if (checkpoint !== 0n && position === "") {
           throw new UnavailableError("REFUSED", "the node's release is older than this package, and gives a feed no position");
+        }
+        if (span) {
+          // The cursor's name may come to mean other keys.
+          this.#request = { ...this.#request, cursor: undefined, startBytes: span.startBytes, endBytes: span.endBytes };
         }
         const fresh = changes.slice(Math.max(0, this.#delivered - received)).map(changeOf);
         received += changes.length;

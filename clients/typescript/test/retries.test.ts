@@ -32,6 +32,8 @@ interface Fake {
   /** The last is repeated. */
   steps: Step[];
   calls: number;
+  /** The latest request for a feed. */
+  watch: { position?: string; cursor?: string; startBytes?: Uint8Array };
   endpoints: string[];
   /** The steps are only for each node's first connection, and any other commits. */
   firstPeers?: string[];
@@ -85,13 +87,14 @@ function serve(fake: Fake, node: number): grpc.Server {
     });
   }
   handle("Watch", async (call) => {
-    const { position = "" } = fromBinary(wire.WatchRequestSchema, call.request);
+    fake.watch = fromBinary(wire.WatchRequestSchema, call.request);
+    const [position, span] = [fake.watch.position ?? "", fake.watch.cursor && { startBytes: Buffer.from("a") }];
     for (const [keys, checkpoint] of feeds[position] ?? []) {
       if (keys.startsWith("-")) {
         await sleep(1200);
       }
       const changes = [...keys.replace("-", "")].map((key) => ({ item: { key } }));
-      call.write(encode(wire.WatchResponseSchema, { changes, checkpoint, position: checkpoint ? `${checkpoint}@c` : "" }));
+      call.write(encode(wire.WatchResponseSchema, { changes, checkpoint, span, position: checkpoint ? `${checkpoint}@c` : "" }));
     }
     if (position === "") {
       call.end();
@@ -187,6 +190,16 @@ test("a feed that breaks or falls silent within a timestamp gives each change on
     }
   }
   assert.equal(seen, "abcde");
+});
+
+test("a cursor's feed resumes by its span", async (t) => {
+  const fake = await start(t);
+  for await (const { checkpoint } of fake.seam.watch({ cursor: "c" })) {
+    if (checkpoint === 2n) {
+      break;
+    }
+  }
+  assert.deepEqual([fake.watch.cursor, Buffer.from(fake.watch.startBytes).toString()], [undefined, "a"]);
 });
 
 test("a feed gets through slow rounds of one timestamp", async (t) => {

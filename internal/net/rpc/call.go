@@ -113,7 +113,7 @@ func (call *Call) context() context.Context {
 // startUnary hands a whole request to an Inline, or else to a goroutine.
 func (call *Call) startUnary(body []byte, b *batch) {
 	m, s := call.method, call.c.s
-	size, refusal := messageSize(body)
+	size, refusal := m.messageSize(body)
 	if refusal == nil && size != len(body) {
 		refusal = errNotOneMessage
 	}
@@ -156,13 +156,15 @@ func (call *Call) Go(rest func(context.Context) (any, error)) {
 
 // messageSize returns the size of the first message with its prefix, which is all
 // that is known while the prefix is incomplete.
-func messageSize(in []byte) (int, *status.Status) {
+func (m *method) messageSize(in []byte) (int, *status.Status) {
 	if len(in) < prefixSize {
 		return prefixSize, nil
 	}
 	switch size := binary.BigEndian.Uint32(in[1:]); {
 	case in[0] != 0:
 		return 0, errCompressed
+	case size > MaxMessage && m.service == "seam.api.v1.Seam": // there, gRPC's own code means that the call should be repeated
+		return 0, status.Newf(codes.InvalidArgument, "the request has %d bytes; the limit is %d", size, MaxMessage)
 	case size > MaxMessage:
 		return 0, status.Newf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, MaxMessage)
 	default:
@@ -275,7 +277,7 @@ func statusOf(err error) *status.Status {
 func (call *Call) buffer(data []byte, padding int) bool {
 	call.setInput(append(call.in, data...))
 	call.release(padding)
-	size, refusal := messageSize(call.in)
+	size, refusal := call.method.messageSize(call.in)
 	switch missing, unary := size-len(call.in), call.method.unary != nil; {
 	case refusal != nil:
 	case unary && missing < 0:

@@ -113,7 +113,7 @@ func (call *Call) receive() ([]byte, error) {
 	var size int
 	var refusal *status.Status
 	err := call.await(func() bool {
-		size, refusal = messageSize(call.in)
+		size, refusal = call.method.messageSize(call.in)
 		return len(call.in) >= size || call.ended
 	})
 	switch {

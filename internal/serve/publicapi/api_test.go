@@ -187,7 +187,7 @@ func TestMistakesAreRefusedAndChangeNothing(t *testing.T) {
 		`commit {"operations":[{"delete_span":{"start":"a"}}]}`, `400 both a start and an end`,
 		`commit {"conditions":[{"key":"a"}],"operations":[{"put":{"key":"a","value":""}}]}`, `400 a condition needs`,
 		`batch-commit {"transactions":[`+strings.Repeat(`{"request_id":"x","operations":[{"add":{"key":"a","amount":1}}]},`, 1000)+`{}]}`, `400 the limit is 1000`,
-		`batch-commit {"transactions":[`+strings.Repeat(`{},`, 100_000)+`{}]}`, `400 parts`,
+		`batch-commit {"transactions":[`+strings.Repeat(`{},`, 128<<10)+`{}]}`, `400 parts`,
 	)
 	if code, body := c.call(pay+`}`, "Sec-Fetch-Site", "cross-site"); code != http.StatusForbidden {
 		t.Errorf("another site's page is answered %d %s", code, body)

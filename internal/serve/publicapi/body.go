@@ -60,11 +60,11 @@ func (c counted) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// survey counts the parts of a JSON object. It refuses the two things that the decoder would pass over in
+// survey counts the objects of a JSON object, and the other elements of its lists. It refuses the two things that the decoder would pass over in
 // silence: what follows the object, and null, which is how JavaScript writes a "min" that is not a number.
 func survey(body []byte) (parts int, _ error) {
-	var name []byte
-	for i, depth := 0, 0; i < len(body); i++ {
+	var name, open []byte
+	for i := 0; i < len(body) && parts <= maxParts && len(open) <= maxParts; i++ {
 		switch body[i] {
 		case '"':
 			start := i + 1
@@ -79,16 +79,21 @@ func survey(body []byte) (parts int, _ error) {
 				return 0, invalid("%.40q is null: give it a value, or leave it out", name)
 			}
 		case ',':
-			parts++
+			if bytes.HasSuffix(open, []byte("[")) && !bytes.HasSuffix(bytes.TrimRight(body[:i], " \t\r\n"), []byte("}")) {
+				parts++
+			}
+		case '[':
+			open = append(open, '[')
 		case '{':
-			parts, depth = parts+1, depth+1
-		case '}':
-			if depth--; depth == 0 && len(bytes.TrimSpace(body[i+1:])) > 0 {
+			parts, open = parts+1, append(open, '{')
+		case '}', ']':
+			open = open[:max(len(open)-1, 0)]
+			if len(open) == 0 && len(bytes.TrimSpace(body[i+1:])) > 0 {
 				return 0, invalid("the body goes on after its JSON object")
 			}
 		}
 	}
-	if parts > maxParts {
+	if max(parts, len(open)) > maxParts {
 		return 0, invalid("the body has more than %d parts", maxParts)
 	}
 	return parts, nil

@@ -22,6 +22,17 @@ func startSmallest(t *testing.T) (*caller, apipb.SeamClient) {
 	return c, apipb.NewSeamClient(c.Conn(0))
 }
 
+func TestLimitsOfARequestCountAsTheManualSays(t *testing.T) {
+	c, api := startSmallest(t)
+	invalid := `{"operations":[` + strings.Repeat(`{"add":{"key":"","amount":1,"min":0}},`, 29) + `{"get":{}}]},`
+	c.play(`batch-commit {"transactions":[`+strings.Repeat(invalid, 999)+`{"operations":[{"get":{"key":"a"}}]}]}`, `200 "succeeded":true`,
+		`batch-get {"keys":[`+strings.Repeat(`"",`, 128<<10)+`""]}`, `400 parts`)
+	// ResourceExhausted would have its caller send it again.
+	if _, err := api.Put(t.Context(), &apipb.PutRequest{Key: "a", ValueBytes: make([]byte, 9<<20)}); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("a request of 9 MiB got %v", err)
+	}
+}
+
 // The batch takes over half of what the node has for its clients. All but its last transaction are invalid, to be quick.
 func TestLargeBatchDoesNotWaitForItsOwnMemory(t *testing.T) {
 	c, api := startSmallest(t)

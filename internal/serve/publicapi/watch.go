@@ -28,6 +28,7 @@ func (s *service) watch(ctx context.Context, r *apipb.WatchRequest, send func(*a
 	defer cancel()
 	p, options := forReading(ctx), client.WatchOptions{Position: r.GetPosition(), After: r.GetAfter(), Previous: r.ReturnPrevious}
 	asked := &apipb.Span{Start: r.Start, StartBytes: r.StartBytes, End: r.End, EndBytes: r.EndBytes, Prefix: r.Prefix}
+	var ofCursor *apipb.Span
 	if r.Cursor != nil {
 		if asked.SizeVT() > 0 {
 			return invalid(`a cursor has its own span, so leave out "prefix", "start" and "end"`)
@@ -36,7 +37,8 @@ func (s *service) watch(ctx context.Context, r *apipb.WatchRequest, send func(*a
 		if err != nil {
 			return failureOf(err)
 		}
-		if asked.StartBytes, asked.EndBytes = cursor.Start, cursor.End; r.After == nil && r.Position == nil {
+		asked.StartBytes, asked.EndBytes, ofCursor = cursor.Start, cursor.End, asked
+		if r.After == nil && r.Position == nil {
 			options.Position = cursor.Position
 		}
 	}
@@ -60,7 +62,7 @@ func (s *service) watch(ctx context.Context, r *apipb.WatchRequest, send func(*a
 			return failureOf(err)
 		}
 		for resp := range responsesOf(batch) {
-			resp.Position = client.PositionAt(s.c, resp.Checkpoint)
+			resp.Position, resp.Span, ofCursor = client.PositionAt(s.c, resp.Checkpoint), ofCursor, nil
 			if err := send(resp); err != nil {
 				return err
 			}
