@@ -201,7 +201,7 @@ class Retries(unittest.TestCase):
 
     def test_a_cursors_feed_resumes_by_its_span(self) -> None:
         fake = Fake(self)
-        next(batch for batch in fake.seam.watch(cursor="c") if batch.checkpoint == 2)
+        next(batch for batch in fake.seam.watch(cursor="c") if batch.checkpoint == 3)
         self.assertEqual((fake.watches[-1].HasField("cursor"), fake.watches[-1].start_bytes), (False, b"a"))
 
     def test_a_feed_gets_through_slow_rounds_of_one_timestamp(self) -> None:

@@ -195,7 +195,7 @@ test("a feed that breaks or falls silent within a timestamp gives each change on
 test("a cursor's feed resumes by its span", async (t) => {
   const fake = await start(t);
   for await (const { checkpoint } of fake.seam.watch({ cursor: "c" })) {
-    if (checkpoint === 2n) {
+    if (checkpoint === 3n) {
       break;
     }
   }
