@@ -16,7 +16,7 @@ One function, `History.judge`, now serves a restore, a standby, `list`, `verify`
 | listing of two copies that write four manifests of three kinds | tried | races that pass in silence | sound places refused |
 | --- | --- | --- | --- |
 | with receipts: any subset archived or lost, with two authors or one | 82,944 | 0 | 0 |
-| as 0.4 wrote them: any subset archived | 20,736 | 0, unless one copy wrote only partial manifests | 0 |
+| as 0.4 wrote them: any subset archived | 20,736 | 0, unless one copy wrote only partial manifests, before a full backup of the other | 0 |
 
 Both rows are tests in `history_test.go`. A sound place with receipts is judged without reading any file.
 

@@ -123,9 +123,19 @@ func readHistory(ctx context.Context, b Bucket, after int64, prefixes ...string)
 		}
 	}
 	h := History(slices.SortedFunc(maps.Values(entries), func(a, b Entry) int { return a.compare(b.Name) }))
-	// A cluster that writes no receipts does not say that it has given its partial manifests up.
-	latest := h.latestWhole()
-	return slices.DeleteFunc(h, func(e Entry) bool { return e.inPart() && e.receipt == nil && e.Timestamp <= latest }), nil
+	// Without receipts, a full backup does not say that it follows the partial manifests which its job has given up.
+	var kept History
+	beforeFull := false
+	for _, e := range slices.Backward(h) {
+		if e.whole {
+			beforeFull = e.Full()
+		}
+		if e.whole || e.receipt != nil || !beforeFull {
+			kept = append(kept, e)
+		}
+	}
+	slices.Reverse(kept)
+	return kept, nil
 }
 
 // listLater returns the files of one kind that are of later times than one. In S3 the others cost nothing.

@@ -110,8 +110,8 @@ type story struct {
 	// files has those of each time, and raced is set if both copies have written.
 	files []string
 	raced bool
-	// onlyPartials is set if some copy has written nothing else.
-	onlyPartials bool
+	// givenUp is set if some copy has written only partial manifests, and a full backup comes after the first, as if its job had given them up.
+	givenUp bool
 }
 
 var storyTimes = []int64{12, 14, 16, 18}
@@ -127,9 +127,12 @@ func tell(t *testing.T, number int, receipts bool, ids [2]uint32) (s story) {
 		number /= 2 * int(kinds)
 	}
 	s.bucket, s.raced = shared.bucket, copies[0].last > 10 && copies[1].last > 10
-	s.onlyPartials = copies[0].whole == 10 || copies[1].whole == 10
+	firstPartial := slices.IndexFunc(s.files, func(file string) bool { return strings.HasPrefix(file, partialPrefix) })
+	s.givenUp = (copies[0].whole == 10 || copies[1].whole == 10) && slices.ContainsFunc(s.files[firstPartial+1:], isFull)
 	return s
 }
+
+func isFull(file string) bool { return strings.HasSuffix(file, "-full") }
 
 func subset(files []string, bits int) (some []string) {
 	for i, file := range files {
@@ -171,8 +174,8 @@ func TestNoRaceOfAnEarlierReleasePassesInSilence(t *testing.T) {
 			must(t, err)
 			v, err := h.judge(t.Context(), place)
 			must(t, err)
-			mayDoubt := v.doubt != "" && slices.ContainsFunc(place.files, func(file string) bool { return strings.HasSuffix(file, "-full") })
-			if s.raced && !s.onlyPartials && v.before(12) == nil && !mayDoubt || !s.raced && (v.rivals != nil || v.doubt != "" && !mayDoubt) {
+			mayDoubt := v.doubt != "" && slices.ContainsFunc(place.files, isFull)
+			if s.raced && !s.givenUp && v.before(12) == nil && !mayDoubt || !s.raced && (v.rivals != nil || v.doubt != "" && !mayDoubt) {
 				t.Fatalf("story %d has %v, and lacks %v: %+v", number, s.files, place.files, v)
 			}
 		}
