@@ -50,8 +50,13 @@ func Lookup(assignments []string, name string) (value string, found bool) {
 }
 
 // Change returns the cluster's settings with some set and others unset, or says why it cannot be.
+// It drops those that this program does not understand, so what a later release has stored stops no change after going back.
 func Change(cluster, set, unset []string) ([]string, error) {
-	rest, defaults := slices.Clone(cluster), Default()
+	defaults := Default()
+	rest := slices.DeleteFunc(slices.Clone(cluster), func(a string) bool {
+		name, text, _ := cut(a)
+		return defaults.Set(name, text) != nil
+	})
 	for _, a := range slices.Concat(set, unset) {
 		name, _, _ := cut(a)
 		if why := perNode[name]; why != "" {
@@ -68,6 +73,16 @@ func Change(cluster, set, unset []string) ([]string, error) {
 	}
 	s, err := Parse(append(rest, set...))
 	return s.Given(), err
+}
+
+// Beneath returns a cluster's own settings, with those of another that it can take beside them.
+func Beneath(own, others []string) []string {
+	for _, a := range others {
+		if more, err := Change(own, []string{a}, nil); err == nil {
+			own = more
+		}
+	}
+	return own
 }
 
 // Over returns the settings in force on a node whose own are s. It passes over what this program does not understand.

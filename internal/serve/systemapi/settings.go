@@ -80,7 +80,7 @@ func imported(records system.Records) (*system.Copy, []*seampb.SystemUpdate_Put,
 
 // putTaken gives a cluster another's settings and policies, beneath its own.
 func putTaken(c *system.Copy, taken system.Taken) ([]*seampb.SystemUpdate_Put, error) {
-	puts, err := putSettings(c, taken.Others, taken.Own, nil)
+	puts, err := putSettings(c, settings.Beneath(taken.Own, taken.Others), nil, nil)
 	if err != nil {
 		return nil, err
 	}
