@@ -934,7 +934,9 @@ type BackupJob struct {
 	// The data folders of some of the nodes that run it. On copies of those it waits for a command.
 	Homes []*Home `protobuf:"bytes,50,rep,name=homes,proto3" json:"homes,omitempty"`
 	// The file system on which its newest manifest was written, if the place is a folder.
-	Mount         string `protobuf:"bytes,51,opt,name=mount,proto3" json:"mount,omitempty"`
+	Mount string `protobuf:"bytes,51,opt,name=mount,proto3" json:"mount,omitempty"`
+	// Its place has the mark of a cluster that has replaced this one.
+	Replaced      bool `protobuf:"varint,60,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1165,13 @@ func (x *BackupJob) GetMount() string {
 		return x.Mount
 	}
 	return ""
+}
+
+func (x *BackupJob) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
 }
 
 // Home tells a store's data folder from a copy of it.
@@ -2202,7 +2211,7 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.seam.v1.BackupJobR\x04jobs\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\tR\astarted\x12\x1f\n" +
 	"\vfound_empty\x18\x03 \x01(\bR\n" +
-	"foundEmpty\"\xc0\x06\n" +
+	"foundEmpty\"\xdc\x06\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
@@ -2240,7 +2249,8 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"encryption\x18( \x01(\v2\x13.seam.v1.EncryptionR\n" +
 	"encryption\x12#\n" +
 	"\x05homes\x182 \x03(\v2\r.seam.v1.HomeR\x05homes\x12\x14\n" +
-	"\x05mount\x183 \x01(\tR\x05mount\"4\n" +
+	"\x05mount\x183 \x01(\tR\x05mount\x12\x1a\n" +
+	"\breplaced\x18< \x01(\bR\breplaced\"4\n" +
 	"\x04Home\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\aR\x06folder\"M\n" +

@@ -461,6 +461,7 @@ func (m *BackupJob) CloneVT() *BackupJob {
 	r.Ahead = m.Ahead
 	r.Encryption = m.Encryption.CloneVT()
 	r.Mount = m.Mount
+	r.Replaced = m.Replaced
 	if rhs := m.Lacking; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -1410,6 +1411,9 @@ func (this *BackupJob) EqualVT(that *BackupJob) bool {
 		}
 	}
 	if this.Mount != that.Mount {
+		return false
+	}
+	if this.Replaced != that.Replaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2786,6 +2790,18 @@ func (m *BackupJob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replaced {
+		i--
+		if m.Replaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Mount) > 0 {
 		i -= len(m.Mount)
 		copy(dAtA[i:], m.Mount)
@@ -4146,6 +4162,9 @@ func (m *BackupJob) SizeVT() (n int) {
 	l = len(m.Mount)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Replaced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7289,6 +7308,26 @@ func (m *BackupJob) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Mount = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11769,6 +11808,26 @@ func (m *BackupJob) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Mount = stringValue
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

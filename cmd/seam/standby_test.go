@@ -1,14 +1,19 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/storage/backup"
 )
 
 func TestStandbyFollowsAnEncryptedBackup(t *testing.T) {
@@ -159,6 +164,8 @@ func TestWhatAnOperatorSetsOrEndsOnAStandbyPrevails(t *testing.T) {
 	}
 }
 
+func second[T any](_ T, err error) error { return err }
+
 // The command that followed took the time to be an hour later than it was.
 func TestOpenLooksAtThePlaceWhateverTheClocksSay(t *testing.T) {
 	t.Parallel()
@@ -177,8 +184,88 @@ func TestOpenLooksAtThePlaceWhateverTheClocksSay(t *testing.T) {
 	_, err = source.Swap(t.Context(), was, checked, nil)
 	must(t, err)
 
+	// The command of 0.4 would take its word, and names no version.
+	conn, err := nodes.Conn(cluster.Endpoints()[0])
+	must(t, err)
+	opening := checked.CloneVT()
+	opening.State = seampb.Standby_OPENING
+	for _, err := range []error{
+		second(restore.NewRestoreClient(conn).Swap(t.Context(), &restore.SwapRequest{Cluster: source.Cluster(), Was: checked, Next: opening})),
+		second(restore.NewRestoreClient(conn).Load(t.Context(), &restore.Request{Cluster: source.Cluster(), From: dir, Backup: was.Backup, Since: 1, At: was.Through, Whole: true})),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "too old") {
+			t.Error("an old command got", err)
+		}
+	}
+
 	s.ok("put", "last", "1")
 	s.backup(dir)
 	next.ok("open")
 	next.mentions("1", "get", "last")
+}
+
+func TestOldClusterStopsOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	old, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("put", "a", "100")
+	mark := filepath.Join(dir, backup.ReplacedMark(decode[struct{ Cluster string }](s, "cluster", "status").Cluster))
+	next := standBy(t, dir, s.backup(dir).Timestamp, func(shell) {})
+	s.ok("backup", "--to", dir, "--follow", "--detach")
+	if _, stderr, code := next.run("open"); code != 0 {
+		t.Fatal(stderr)
+	} else if _, err := os.Stat(mark); !os.IsNotExist(err) {
+		t.Fatal("a rehearsal has left a mark:", err)
+	}
+	s.ok("put", "late", "1")
+
+	if _, stderr, code := next.run("open", "--stop-old-cluster"); code != 0 {
+		t.Fatal(stderr)
+	}
+	eventually(t, "the old cluster is replaced", func() bool { return strings.Contains(s.ok("status"), "REPLACED") })
+	refuses := func() {
+		app, err := client.New(client.Config{Endpoints: old.Endpoints(), Insecure: true})
+		must(t, err)
+		defer app.Close()
+		_, read := app.Get(t.Context(), []byte("a"))
+		_, write := app.Put(t.Context(), []byte("a"), nil)
+		_, txn := app.Commit(t.Context(), client.NewTxn().Put([]byte("a"), nil).Put([]byte("b"), nil))
+		for _, err := range []error{read, write, txn} {
+			if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "replaced") {
+				t.Error("an application got", err)
+			}
+		}
+	}
+	refuses()
+	s.fails(1, "replaced", "put", "a", "1")
+	s.mentions("1", "get", "late") // an operator can still fetch what the new cluster lacks
+	s.backup(dir)
+
+	must(t, os.Rename(dir, dir+".away"))
+	old.Node(0).Kill()
+	must(t, old.Node(0).Start(t.Context()))
+	refuses()
+	must(t, os.Rename(dir+".away", dir))
+	must(t, os.Remove(mark))
+	eventually(t, "it serves again", func() bool {
+		_, _, code := s.run("put", "a", "1")
+		return code == 0
+	})
+}
+
+func TestRestoreEndsEarlierPinsAndMayStopTheOldCluster(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("put", "a", "1")
+	s.backup(dir)
+	mark := filepath.Join(dir, backup.ReplacedMark(decode[struct{ Cluster string }](s, "cluster", "status").Cluster))
+	_, s = startCluster(t, local.Config{Nodes: 1})
+	s.ok("pin", "create", "early", "--ttl", "1h")
+	s.restore(dir, "--stop-old-cluster")
+	if listed := s.ok("pin", "list"); strings.Contains(listed, "early") {
+		t.Error("the restored cluster has", listed)
+	}
+	_, err := os.Stat(mark)
+	must(t, err)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -94,7 +95,8 @@ type systemJSON struct {
 	Cursors  []cursorJSON  `json:"cursors,omitempty"`
 	Backups  []backupJSON  `json:"backups,omitempty"`
 	Standby  *standbyJSON  `json:"standby,omitempty"`
-	// LaggingFeeds has a sentence for each.
+	// Successors and LaggingFeeds have a sentence for each.
+	Successors   []string `json:"successors,omitempty"`
 	LaggingFeeds []string `json:"lagging_feeds,omitempty"`
 	// HistoryBytes is about how much of all the live nodes' replicas is old versions.
 	HistoryBytes int64 `json:"history_bytes"`
@@ -106,7 +108,7 @@ type systemJSON struct {
 func describeSystem(r *seampb.StatusResponse) systemJSON {
 	s := systemJSON{Settings: notableSettings(r), Policies: describePolicies(r.System.GetPolicies()), Pins: describePins(r.System.GetPins()...), SystemStale: r.System.GetStale()}
 	s.LaggingFeeds, s.now = admin.LaggingFeeds(r), cmp.Or(r.Now, time.Now().UnixNano())
-	s.Standby = describeStandby(r.System.GetStandby(), s.now)
+	s.Standby, s.Successors = describeStandby(r.System.GetStandby(), s.now), admin.Successors(r)
 	for _, j := range r.System.GetBackups() {
 		s.Backups = append(s.Backups, describeBackup(j))
 	}
@@ -130,7 +132,7 @@ func (s systemJSON) writeSystem(w io.Writer) {
 		b.writeStatus(w, s.now)
 	}
 	s.Standby.writeStatus(w)
-	for _, line := range s.LaggingFeeds {
+	for _, line := range slices.Concat(s.Successors, s.LaggingFeeds) {
 		fmt.Fprintln(w, line)
 	}
 	if len(s.Pins) > 0 {

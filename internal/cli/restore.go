@@ -43,9 +43,9 @@ type openJSON struct {
 }
 
 type restoreOptions struct {
-	at, deletedFrom                     moment
-	oldIsGone, pastFork, follow, asItIs bool
-	identities                          []string
+	at, deletedFrom                              moment
+	oldIsGone, pastFork, follow, asItIs, stopOld bool
+	identities                                   []string
 }
 
 func newRestore() *cobra.Command {
@@ -89,6 +89,9 @@ the key. See docs/backup.md.`,
 				return invalid(fmt.Errorf("--%s needs --prefix", name))
 			}
 		}
+		if o.stopOld && (o.follow || f.Changed("prefix")) {
+			return invalid(errors.New(`--stop-old-cluster is for a cluster that takes over, so it goes with neither --prefix nor --follow: give it to "seam open"`))
+		}
 		if o.follow && (f.Changed("prefix") || f.Changed("at")) {
 			return invalid(errors.New("--follow restores all keys up to the latest time, so it takes neither --prefix nor --at"))
 		} else if o.follow {
@@ -118,8 +121,14 @@ the key. See docs/backup.md.`,
 	// --past-fork is off by default, since the later backups may be a drill's. Give it if they are not, and the place cannot be changed (journal/bugs/bug-copy-writes-first.md).
 	f.BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the place: take its later backups for the real one's")
 	f.BoolVar(&o.oldIsGone, "old-nodes-are-gone", false, "after a salvage: allow the old cluster's certificate authority or addresses, as none of its disks can ever serve again")
+	o.addStopOld(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagDirname("from")))
 	return cmd
+}
+
+// --stop-old-cluster is off by default, since nothing else tells a disaster from a rehearsal. Give it in every real switch (journal/decisions/replaced-cluster.md).
+func (o *restoreOptions) addStopOld(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&o.stopOld, "stop-old-cluster", false, "this is no rehearsal: have the old cluster refuse applications, as soon as its backup reaches the place")
 }
 
 // timeToRestore counts a time ago back from the cluster's clock, as every read does.
@@ -336,8 +345,13 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, o 
 		return fmt.Errorf("%w, or see --old-nodes-are-gone", err)
 	}
 	m := loaders.Manifest
+	if o.stopOld && m.Salvage != nil {
+		return invalid(errors.New("--stop-old-cluster needs the old cluster's backups, and a salvage has ended the nodes that it reached"))
+	}
 	cfg, count, err := s.load(ctx, send, loaders, o)
 	if err != nil {
+		return err
+	} else if err := s.stopOld(ctx, from, m.Cluster, o); err != nil {
 		return err
 	}
 	if cfg.LeavesBehind() {
@@ -394,8 +408,8 @@ func newOpen() *cobra.Command {
 		Short: "Let clients into a standby, or a cluster that was restored from a salvage",
 		Long: `Let clients into a standby, or a cluster that was restored from a salvage. This cannot be undone.
 
-A standby first applies what its place still has. Nothing here stops the cluster that it
-follows: stop that one's nodes for good first. See docs/standby.md.
+A standby first applies what its place still has. Stop the cluster that it follows first,
+and pass --stop-old-cluster unless this is a rehearsal. See docs/standby.md.
 
 After a salvage only seam's own commands are served until then, and with TLS only with an
 admin certificate. Use them to correct what "seam doubt report" names. See docs/salvage.md.`,
@@ -414,6 +428,9 @@ admin certificate. Use them to correct what "seam doubt report" names. See docs/
 				return err
 			}
 		}
+		if o.stopOld {
+			return invalid(errors.New("--stop-old-cluster is for a standby, and this cluster is none"))
+		}
 		if err := send.Open(ctx, rangesAtOnce); err != nil {
 			return err
 		}
@@ -427,6 +444,7 @@ admin certificate. Use them to correct what "seam doubt report" names. See docs/
 	// --as-it-is is off by default, since it gives up writes that the place may still have. Give it if the place is lost too (journal/decisions/standby.md).
 	cmd.Flags().BoolVar(&o.asItIs, "as-it-is", false, "open a standby at the time that it has reached, without a look at its place")
 	cmd.Flags().BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the standby's place: take its later backups for the real one's")
+	o.addStopOld(cmd)
 	cobra.CheckErr(cmd.Flags().MarkHidden("escaped"))
 	return cmd
 }

@@ -35,6 +35,7 @@ type standbyJSON struct {
 	Behind      float64 `json:"behind_seconds"`
 	Opening     bool    `json:"opening,omitempty"`
 	Error       string  `json:"error,omitempty"`
+	trouble     string
 }
 
 func describeStandby(r *seampb.Standby, now int64) *standbyJSON {
@@ -42,7 +43,7 @@ func describeStandby(r *seampb.Standby, now int64) *standbyJSON {
 		return nil
 	}
 	ago := func(at int64) float64 { return time.Duration(max(now-at, 0)).Round(100 * time.Millisecond).Seconds() }
-	return &standbyJSON{r.From, r.Cluster, stamp(r.Through), ago(r.Through), ago(r.Checked), !r.Follows(), r.Error}
+	return &standbyJSON{r.From, r.Cluster, stamp(r.Through), ago(r.Through), ago(r.Checked), !r.Follows(), r.Error, admin.StandbyTrouble(r, now)}
 }
 
 func (s *standbyJSON) writeStatus(w io.Writer) {
@@ -50,16 +51,7 @@ func (s *standbyJSON) writeStatus(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "Standby of %s, as of %s, which is %.1fs ago. ", s.From, clockTime(int64(s.Timestamp)), s.Lag)
-	switch {
-	case s.Opening:
-		fmt.Fprintln(w, `It is being opened: if "seam open" has ended, run it again.`)
-	case s.Error != "":
-		fmt.Fprintf(w, "It is FAILING: %s\n", s.Error)
-	case s.Behind > time.Minute.Seconds():
-		fmt.Fprintf(w, "It has been BEHIND for %.0fs: see that \"seam restore --follow\" is running.\n", s.Behind)
-	default:
-		fmt.Fprintf(w, "It had all of the backup %.1fs ago.\n", s.Behind)
-	}
+	fmt.Fprintln(w, cmp.Or(s.trouble, fmt.Sprintf("It had all of the backup %.1fs ago.", s.Behind)))
 }
 
 // openedJSON is the result of "seam open" on a standby, and of the command that followed until then.
@@ -225,6 +217,9 @@ func (s *session) openStandby(ctx context.Context, c *client.Client, o restoreOp
 	if err := f.Open(ctx, time.Now().UnixNano()); err != nil {
 		return true, fmt.Errorf("%w; run the command again to go on", err)
 	}
+	if err := s.stopOld(ctx, f.From, f.Record.Cluster, o); err != nil {
+		return true, err
+	}
 	if f.Record.Unequal != 0 {
 		fmt.Fprintf(s.err, "warning: the standby differs from its later backup in %s, and may have wrong values\n", f.Record.Difference)
 	}
@@ -262,6 +257,16 @@ func (f *follower) catchUp(ctx context.Context) error {
 		}
 	}
 	return f.CheckFork(place.Fork.Before(f.Record.Through))
+}
+
+// stopOld follows the opening, so that the old cluster is never stopped for one that does not serve.
+func (s *session) stopOld(ctx context.Context, place, cluster string, o restoreOptions) error {
+	if !o.stopOld {
+		return nil
+	} else if err := s.admin.MarkReplaced(ctx, place, cluster); err != nil {
+		return fmt.Errorf("this cluster is open, but the old one has not been told: %w; stop its nodes, or create an empty file %q in %s", err, backup.ReplacedMark(cluster), place)
+	}
+	return nil
 }
 
 func (s *session) printOpened(ctx context.Context, f *follower) (err error) {

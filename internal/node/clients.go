@@ -46,6 +46,12 @@ func (n *Node) relay(read *seampb.Read, resp *seampb.Response) { n.client.Relay(
 func (n *Node) gather(ctx context.Context) (int64, bool) { return n.client.GatherMarks(ctx) }
 
 func (n *Node) coordinate(ctx context.Context, share uint16, req *seampb.Request, respond func(*seampb.Response)) {
+	if in := n.instance.Load(); in != nil {
+		if refusal := in.store.System().Refuses(req); refusal != nil {
+			respond(&seampb.Response{Error: refusal})
+			return
+		}
+	}
 	n.transactions.Serve(ctx, share, req, respond)
 }
 

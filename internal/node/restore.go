@@ -14,6 +14,7 @@ import (
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
+	"github.com/seamkv/seam/internal/net/certs"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/serve/systemapi"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -224,6 +225,18 @@ func (s *restoreService) Hold(ctx context.Context, req *restore.Request) (*resto
 
 func (s *restoreService) Release(ctx context.Context, req *restore.Request) (*restore.Response, error) {
 	return s.changeHold(ctx, req, func(h backup.Hold, b backup.Bucket) error { return h.Release(ctx, b) })
+}
+
+func (s *restoreService) MarkReplaced(ctx context.Context, req *restore.Request) (*restore.Response, error) {
+	if _, err := s.Ping(ctx, req); err != nil {
+		return nil, err
+	}
+	bucket, err := place.Open(req.From)
+	if err != nil {
+		return nil, err
+	}
+	s.n.cfg.Logger.Info("admin action", "action", "MarkReplaced", "request", req.From, "by", certs.GrantIn(ctx).Name)
+	return &restore.Response{}, backup.MarkReplaced(ctx, bucket, req.Replaced)
 }
 
 func (s *restoreService) changeHold(ctx context.Context, req *restore.Request, change func(backup.Hold, backup.Bucket) error) (*restore.Response, error) {

@@ -3,9 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -32,6 +37,9 @@ func (s *restoreService) round(ctx context.Context, run *restoreRun, req *restor
 		}
 		return l, err
 	}
+	if req.Whole && req.Version < version.Five { // it would not heed a difference
+		return l, errors.New(tooOld("compare a standby with a full backup"))
+	}
 	run.mu.Lock()
 	defer run.mu.Unlock()
 	if run.want != want {
@@ -48,9 +56,17 @@ func (s *restoreService) round(ctx context.Context, run *restoreRun, req *restor
 	return l, nil
 }
 
+func tooOld(to string) string {
+	return fmt.Sprintf("this command is too old to %s, so use that of release %s", to, version.Release)
+}
+
 func (s *restoreService) Swap(ctx context.Context, req *restore.SwapRequest) (*restore.SwapResponse, error) {
 	if _, err := s.Ping(ctx, &restore.Request{Cluster: req.Cluster}); err != nil {
 		return nil, err
+	}
+	opens := req.Was.Follows() && req.Next != nil && !req.Next.Follows()
+	if opens && req.Version < version.Five && s.n.clusterVersion() >= version.Five { // it may not have looked at the place
+		return nil, status.Error(codes.FailedPrecondition, tooOld("open this standby"))
 	}
 	now, err := s.n.system.SwapStandby(ctx, req.Was, req.Next, req.System)
 	if err == nil && now.GetState() != req.Was.GetState() {

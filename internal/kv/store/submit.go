@@ -48,6 +48,8 @@ func (s *Store) SubmitIn(requests []arena.Request, to Responder) {
 			c.Respond(&seampb.Response{Error: invalid})
 		} else if s.Ended() {
 			c.Refuse(seampb.Error_REFUSED, nil, "%v", seampb.ErrEnded)
+		} else if refusal := s.System().Refuses(c.Request); refusal != nil {
+			c.Respond(&seampb.Response{Error: refusal})
 		} else if c.Request.Write.Revives() && !s.env.Versions.MayWrite(version.Five) {
 			c.Refuse(seampb.Error_REFUSED, nil, "%s", seampb.WhyNoRevival)
 		} else {

@@ -20,6 +20,7 @@ import (
 // first poll it collects nothing, and serves all the history that it has.
 var savedRecords = []savedRecord{
 	{system.SettingsKey, []byte("settings")}, {system.PoliciesKey, []byte("span policies")}, {system.RestoredKey, []byte("superseded by a restore")},
+	{system.ReplacedKey, []byte("superseded by another cluster")},
 }
 
 type savedRecord struct {
@@ -71,7 +72,7 @@ func (s *Store) SystemPoll() *seampb.SystemOp {
 	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Load() {
 		horizon = 0
 	}
-	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AgesKey, system.CompactedKey, system.RestoredKey, system.StandbyKey}}
+	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AgesKey, system.CompactedKey, system.RestoredKey, system.StandbyKey, system.ReplacedKey}}
 }
 
 // AdoptSystem takes the answer to the last SystemPoll, which was sent at a time of the cluster's clock.

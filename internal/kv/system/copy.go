@@ -52,6 +52,8 @@ type Copy struct {
 	Compacted int64
 	// Restored says that a replica which knows of no restore has missed one.
 	Restored bool
+	// Replaced says that another cluster has replaced this one.
+	Replaced bool
 	// Standby is nil unless the cluster is one, or has been.
 	Standby *seampb.Standby
 	// AskedAt is when the node asked for it, by the cluster's clock. It is fresh until FreshUntil.
@@ -78,7 +80,7 @@ func Decode(r Records) (*Copy, error) {
 	compacted, _ := binary.Varint(r.Get(CompactedKey))
 	c := &Copy{
 		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Cursors: pins.Cursors, CursorLog: pins.CursorLog, Horizon: pins.Horizon, Backups: backups.Jobs,
-		Ages: &ages, Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
+		Ages: &ages, Compacted: compacted, Restored: r.Get(RestoredKey) != nil, Replaced: r.Get(ReplacedKey) != nil,
 	}
 	c.Lacking = c.lacking()
 	if record := r.Get(StandbyKey); record != nil {

@@ -165,14 +165,11 @@ func (c *Copy) LapseCursor(cursor *seampb.Cursor) *seampb.SystemUpdate_Put {
 	return c.ending(cursor, true).withPins(c.Pins, c.Horizon)
 }
 
-// DropCursors returns the puts that drop them all.
-func (c *Copy) DropCursors() []*seampb.SystemUpdate_Put {
-	if len(c.Cursors) == 0 {
-		return nil
-	}
+// DropHistory returns the put that drops all cursors, and all pins but those of backups.
+func (c *Copy) DropHistory() *seampb.SystemUpdate_Put {
 	next := c
 	for _, cursor := range c.Cursors {
 		next = next.ending(cursor, false)
 	}
-	return []*seampb.SystemUpdate_Put{next.withPins(c.Pins, c.Horizon)}
+	return next.withPins(slices.DeleteFunc(slices.Clone(c.Pins), func(p *seampb.Pin) bool { return p.By != byBackup }), c.Horizon)
 }

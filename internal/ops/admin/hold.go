@@ -24,15 +24,24 @@ type Hold struct {
 
 // Hold needs just one node that may write to the place.
 func (c *Client) Hold(ctx context.Context, h Hold) error {
-	return c.changeHold(ctx, h, restore.RestoreClient.Hold)
+	return c.markPlace(ctx, h.request(), restore.RestoreClient.Hold)
 }
 
 // Release undoes that.
 func (c *Client) Release(ctx context.Context, h Hold) error {
-	return c.changeHold(ctx, h, restore.RestoreClient.Release)
+	return c.markPlace(ctx, h.request(), restore.RestoreClient.Release)
 }
 
-func (c *Client) changeHold(ctx context.Context, h Hold, method loaderMethod[*restore.Response]) error {
+func (h Hold) request() *restore.Request {
+	return &restore.Request{From: h.From, At: h.Base, Backup: h.ID, Since: h.Since}
+}
+
+// MarkReplaced has a cluster that backs up to a place stop serving, once it sees the place.
+func (c *Client) MarkReplaced(ctx context.Context, place, cluster string) error {
+	return c.markPlace(ctx, &restore.Request{From: place, Replaced: cluster}, restore.RestoreClient.MarkReplaced)
+}
+
+func (c *Client) markPlace(ctx context.Context, req *restore.Request, method loaderMethod[*restore.Response]) error {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return err
@@ -41,11 +50,12 @@ func (c *Client) changeHold(ctx context.Context, h Hold, method loaderMethod[*re
 	if len(live) == 0 {
 		return &Error{"the cluster", codes.Unavailable, "no node is live"}
 	}
+	req.Cluster = status.Cluster
 	_, failures := hedge.First(ctx, len(live), anyWithin, func(ctx context.Context, i int) (*restore.Response, error) {
 		ctx, cancel := context.WithTimeout(ctx, anyWithin) // a write may hang
 		defer cancel()
 		return call(c, live[i].Addr, func(conn *grpc.ClientConn) (*restore.Response, error) {
-			return method(restore.NewRestoreClient(conn), ctx, &restore.Request{Cluster: status.Cluster, From: h.From, At: h.Base, Backup: h.ID, Since: h.Since})
+			return method(restore.NewRestoreClient(conn), ctx, req)
 		})
 	})
 	if len(failures) == 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -205,7 +206,7 @@ func onNode[T any](ctx context.Context, l *Loaders, addr string, method loaderMe
 	}()
 	req := &restore.Request{
 		Cluster: l.Cluster, From: l.from, Identities: l.identities, At: l.at, Backup: l.backup, Run: l.run, Start: span.Start, End: span.End,
-		Since: l.since, Whole: l.whole, Survey: l.survey,
+		Since: l.since, Whole: l.whole, Survey: l.survey, Version: version.Newest,
 	}
 	result, err := call(l.client, addr, func(conn *grpc.ClientConn) (T, error) { return method(restore.NewRestoreClient(conn), working, req) })
 	if err != nil && working.Err() != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -71,7 +72,7 @@ func (s *Standby) Parallel() int { return s.nodes.Parallel() }
 // Swap has some node do it.
 func (s *Standby) Swap(ctx context.Context, was, next *seampb.Standby, system []*seampb.SystemRecord) (*seampb.Standby, error) {
 	resp, err := onSomeNode(ctx, s.nodes, func(c restore.RestoreClient, ctx context.Context, _ *restore.Request, _ ...grpc.CallOption) (*restore.SwapResponse, error) {
-		return c.Swap(ctx, &restore.SwapRequest{Cluster: s.nodes.Cluster, Was: was, Next: next, System: system})
+		return c.Swap(ctx, &restore.SwapRequest{Cluster: s.nodes.Cluster, Was: was, Next: next, System: system, Version: version.Newest})
 	}, keys.Span{})
 	return resp.GetStandby(), err
 }

@@ -44,7 +44,11 @@ type Request struct {
 	Since int64 `protobuf:"fixed64,10,opt,name=since,proto3" json:"since,omitempty"`
 	Whole bool  `protobuf:"varint,11,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Describe only says how far the place reaches, which needs no identity.
-	Survey        bool `protobuf:"varint,12,opt,name=survey,proto3" json:"survey,omitempty"`
+	Survey bool `protobuf:"varint,12,opt,name=survey,proto3" json:"survey,omitempty"`
+	// The ID of the cluster that a MarkReplaced is for.
+	Replaced string `protobuf:"bytes,13,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// The newest cluster version that the command knows. Release 0.4 leaves it out.
+	Version       uint32 `protobuf:"varint,14,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +158,20 @@ func (x *Request) GetSurvey() bool {
 		return x.Survey
 	}
 	return false
+}
+
+func (x *Request) GetReplaced() string {
+	if x != nil {
+		return x.Replaced
+	}
+	return ""
+}
+
+func (x *Request) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Description struct {
@@ -274,11 +292,13 @@ func (x *Description) GetDoubts() []string {
 }
 
 type SwapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Was           *seampb.Standby        `protobuf:"bytes,2,opt,name=was,proto3" json:"was,omitempty"`
-	Next          *seampb.Standby        `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	System        []*seampb.SystemRecord `protobuf:"bytes,4,rep,name=system,proto3" json:"system,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Was     *seampb.Standby        `protobuf:"bytes,2,opt,name=was,proto3" json:"was,omitempty"`
+	Next    *seampb.Standby        `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	System  []*seampb.SystemRecord `protobuf:"bytes,4,rep,name=system,proto3" json:"system,omitempty"`
+	// As in Request.
+	Version       uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +359,13 @@ func (x *SwapRequest) GetSystem() []*seampb.SystemRecord {
 		return x.System
 	}
 	return nil
+}
+
+func (x *SwapRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type SwapResponse struct {
@@ -478,7 +505,7 @@ var File_internal_ops_restore_service_proto protoreflect.FileDescriptor
 
 const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a\x1fapi/seampb/system_records.proto\x1a$internal/storage/backup/backup.proto\"\x89\x02\n" +
+	"\"internal/ops/restore/service.proto\x12\x0fseam.restore.v1\x1a\x1fapi/seampb/system_records.proto\x1a$internal/storage/backup/backup.proto\"\xbf\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -493,7 +520,9 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x05since\x18\n" +
 	" \x01(\x10R\x05since\x12\x14\n" +
 	"\x05whole\x18\v \x01(\bR\x05whole\x12\x16\n" +
-	"\x06survey\x18\f \x01(\bR\x06surveyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x83\x02\n" +
+	"\x06survey\x18\f \x01(\bR\x06survey\x12\x1a\n" +
+	"\breplaced\x18\r \x01(\tR\breplaced\x12\x18\n" +
+	"\aversion\x18\x0e \x01(\rR\aversionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x83\x02\n" +
 	"\vDescription\x124\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x18.seam.backup.v1.ManifestR\bmanifest\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12\x18\n" +
@@ -503,12 +532,13 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\x04fork\x18\x06 \x01(\x10R\x04fork\x12\x12\n" +
 	"\x04base\x18\a \x01(\x10R\x04base\x12\x14\n" +
 	"\x05whole\x18\b \x01(\bR\x05whole\x12\x16\n" +
-	"\x06doubts\x18\x14 \x03(\tR\x06doubts\"\xa0\x01\n" +
+	"\x06doubts\x18\x14 \x03(\tR\x06doubts\"\xba\x01\n" +
 	"\vSwapRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\"\n" +
 	"\x03was\x18\x02 \x01(\v2\x10.seam.v1.StandbyR\x03was\x12$\n" +
 	"\x04next\x18\x03 \x01(\v2\x10.seam.v1.StandbyR\x04next\x12-\n" +
-	"\x06system\x18\x04 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\":\n" +
+	"\x06system\x18\x04 \x03(\v2\x15.seam.v1.SystemRecordR\x06system\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion\":\n" +
 	"\fSwapResponse\x12*\n" +
 	"\astandby\x18\x01 \x01(\v2\x10.seam.v1.StandbyR\astandby\"\x19\n" +
 	"\x03Use\x12\x12\n" +
@@ -517,7 +547,7 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\n" +
 	"difference\x18\x01 \x01(\tH\x00R\n" +
 	"difference\x88\x01\x01B\r\n" +
-	"\v_difference2\xc1\x04\n" +
+	"\v_difference2\x86\x05\n" +
 	"\aRestore\x12;\n" +
 	"\x04Ping\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12B\n" +
 	"\bDescribe\x12\x18.seam.restore.v1.Request\x1a\x1c.seam.restore.v1.Description\x129\n" +
@@ -527,6 +557,7 @@ const file_internal_ops_restore_service_proto_rawDesc = "" +
 	"\bAnnounce\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12;\n" +
 	"\x04Hold\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12>\n" +
 	"\aRelease\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12C\n" +
+	"\fMarkReplaced\x12\x18.seam.restore.v1.Request\x1a\x19.seam.restore.v1.Response\x12C\n" +
 	"\x04Swap\x12\x1c.seam.restore.v1.SwapRequest\x1a\x1d.seam.restore.v1.SwapResponseB-Z+github.com/seamkv/seam/internal/ops/restoreb\x06proto3"
 
 var (
@@ -568,18 +599,20 @@ var file_internal_ops_restore_service_proto_depIdxs = []int32{
 	0,  // 10: seam.restore.v1.Restore.Announce:input_type -> seam.restore.v1.Request
 	0,  // 11: seam.restore.v1.Restore.Hold:input_type -> seam.restore.v1.Request
 	0,  // 12: seam.restore.v1.Restore.Release:input_type -> seam.restore.v1.Request
-	2,  // 13: seam.restore.v1.Restore.Swap:input_type -> seam.restore.v1.SwapRequest
-	5,  // 14: seam.restore.v1.Restore.Ping:output_type -> seam.restore.v1.Response
-	1,  // 15: seam.restore.v1.Restore.Describe:output_type -> seam.restore.v1.Description
-	9,  // 16: seam.restore.v1.Restore.Verify:output_type -> seam.backup.v1.Count
-	5,  // 17: seam.restore.v1.Restore.Load:output_type -> seam.restore.v1.Response
-	4,  // 18: seam.restore.v1.Restore.Prospect:output_type -> seam.restore.v1.Use
-	5,  // 19: seam.restore.v1.Restore.Announce:output_type -> seam.restore.v1.Response
-	5,  // 20: seam.restore.v1.Restore.Hold:output_type -> seam.restore.v1.Response
-	5,  // 21: seam.restore.v1.Restore.Release:output_type -> seam.restore.v1.Response
-	3,  // 22: seam.restore.v1.Restore.Swap:output_type -> seam.restore.v1.SwapResponse
-	14, // [14:23] is the sub-list for method output_type
-	5,  // [5:14] is the sub-list for method input_type
+	0,  // 13: seam.restore.v1.Restore.MarkReplaced:input_type -> seam.restore.v1.Request
+	2,  // 14: seam.restore.v1.Restore.Swap:input_type -> seam.restore.v1.SwapRequest
+	5,  // 15: seam.restore.v1.Restore.Ping:output_type -> seam.restore.v1.Response
+	1,  // 16: seam.restore.v1.Restore.Describe:output_type -> seam.restore.v1.Description
+	9,  // 17: seam.restore.v1.Restore.Verify:output_type -> seam.backup.v1.Count
+	5,  // 18: seam.restore.v1.Restore.Load:output_type -> seam.restore.v1.Response
+	4,  // 19: seam.restore.v1.Restore.Prospect:output_type -> seam.restore.v1.Use
+	5,  // 20: seam.restore.v1.Restore.Announce:output_type -> seam.restore.v1.Response
+	5,  // 21: seam.restore.v1.Restore.Hold:output_type -> seam.restore.v1.Response
+	5,  // 22: seam.restore.v1.Restore.Release:output_type -> seam.restore.v1.Response
+	5,  // 23: seam.restore.v1.Restore.MarkReplaced:output_type -> seam.restore.v1.Response
+	3,  // 24: seam.restore.v1.Restore.Swap:output_type -> seam.restore.v1.SwapResponse
+	15, // [15:25] is the sub-list for method output_type
+	5,  // [5:15] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

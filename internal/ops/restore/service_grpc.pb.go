@@ -22,15 +22,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Restore_Ping_FullMethodName     = "/seam.restore.v1.Restore/Ping"
-	Restore_Describe_FullMethodName = "/seam.restore.v1.Restore/Describe"
-	Restore_Verify_FullMethodName   = "/seam.restore.v1.Restore/Verify"
-	Restore_Load_FullMethodName     = "/seam.restore.v1.Restore/Load"
-	Restore_Prospect_FullMethodName = "/seam.restore.v1.Restore/Prospect"
-	Restore_Announce_FullMethodName = "/seam.restore.v1.Restore/Announce"
-	Restore_Hold_FullMethodName     = "/seam.restore.v1.Restore/Hold"
-	Restore_Release_FullMethodName  = "/seam.restore.v1.Restore/Release"
-	Restore_Swap_FullMethodName     = "/seam.restore.v1.Restore/Swap"
+	Restore_Ping_FullMethodName         = "/seam.restore.v1.Restore/Ping"
+	Restore_Describe_FullMethodName     = "/seam.restore.v1.Restore/Describe"
+	Restore_Verify_FullMethodName       = "/seam.restore.v1.Restore/Verify"
+	Restore_Load_FullMethodName         = "/seam.restore.v1.Restore/Load"
+	Restore_Prospect_FullMethodName     = "/seam.restore.v1.Restore/Prospect"
+	Restore_Announce_FullMethodName     = "/seam.restore.v1.Restore/Announce"
+	Restore_Hold_FullMethodName         = "/seam.restore.v1.Restore/Hold"
+	Restore_Release_FullMethodName      = "/seam.restore.v1.Restore/Release"
+	Restore_MarkReplaced_FullMethodName = "/seam.restore.v1.Restore/MarkReplaced"
+	Restore_Swap_FullMethodName         = "/seam.restore.v1.Restore/Swap"
 )
 
 // RestoreClient is the client API for Restore service.
@@ -53,6 +54,8 @@ type RestoreClient interface {
 	// Hold keeps a prune from the full backup of the request's time, and Release lets it again. The request's backup tells holds apart.
 	Hold(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 	Release(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
+	// MarkReplaced leaves the mark on which the cluster that backs up to the place stops serving.
+	MarkReplaced(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 	// Swap is Source.Swap.
 	Swap(ctx context.Context, in *SwapRequest, opts ...grpc.CallOption) (*SwapResponse, error)
 }
@@ -145,6 +148,16 @@ func (c *restoreClient) Release(ctx context.Context, in *Request, opts ...grpc.C
 	return out, nil
 }
 
+func (c *restoreClient) MarkReplaced(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Response)
+	err := c.cc.Invoke(ctx, Restore_MarkReplaced_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *restoreClient) Swap(ctx context.Context, in *SwapRequest, opts ...grpc.CallOption) (*SwapResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SwapResponse)
@@ -175,6 +188,8 @@ type RestoreServer interface {
 	// Hold keeps a prune from the full backup of the request's time, and Release lets it again. The request's backup tells holds apart.
 	Hold(context.Context, *Request) (*Response, error)
 	Release(context.Context, *Request) (*Response, error)
+	// MarkReplaced leaves the mark on which the cluster that backs up to the place stops serving.
+	MarkReplaced(context.Context, *Request) (*Response, error)
 	// Swap is Source.Swap.
 	Swap(context.Context, *SwapRequest) (*SwapResponse, error)
 	mustEmbedUnimplementedRestoreServer()
@@ -210,6 +225,9 @@ func (UnimplementedRestoreServer) Hold(context.Context, *Request) (*Response, er
 }
 func (UnimplementedRestoreServer) Release(context.Context, *Request) (*Response, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
+func (UnimplementedRestoreServer) MarkReplaced(context.Context, *Request) (*Response, error) {
+	return nil, status.Error(codes.Unimplemented, "method MarkReplaced not implemented")
 }
 func (UnimplementedRestoreServer) Swap(context.Context, *SwapRequest) (*SwapResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Swap not implemented")
@@ -379,6 +397,24 @@ func _Restore_Release_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Restore_MarkReplaced_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Request)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RestoreServer).MarkReplaced(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Restore_MarkReplaced_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RestoreServer).MarkReplaced(ctx, req.(*Request))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Restore_Swap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SwapRequest)
 	if err := dec(in); err != nil {
@@ -435,6 +471,10 @@ var Restore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Restore_Release_Handler,
+		},
+		{
+			MethodName: "MarkReplaced",
+			Handler:    _Restore_MarkReplaced_Handler,
 		},
 		{
 			MethodName: "Swap",

@@ -43,6 +43,8 @@ type owner struct {
 	audit  auditTrail
 	chain  chainWatch
 	homes  atomic.Pointer[[]*seampb.Home]
+	// replaced is nil until it has seen whether the place has that mark.
+	replaced atomic.Pointer[bool]
 }
 
 // own takes a job, unless its record has changed since it was seen, and returns once it has nothing more to do.
@@ -52,6 +54,7 @@ func (s *Service) own(ctx context.Context, seen *seampb.BackupJob) {
 	o := &owner{Service: s, to: seen.To, epoch: rand.Uint64() | 1, rounds: map[backup.Name]*round{}, ended: make(chan struct{}, 1)}
 	o.homes.Store(&[]*seampb.Home{s.identify().Home})
 	go o.watchHomes(ctx)
+	go o.watchForSuccessor(ctx)
 	for ctx.Err() == nil {
 		switch j, err := o.beat(ctx, seen); {
 		case errors.Is(err, errDeposed), err == nil && !j.Active():
@@ -107,6 +110,9 @@ func (o *owner) beat(ctx context.Context, seen *seampb.BackupJob) (j *seampb.Bac
 		}
 		j.Owner, j.Epoch, j.Beat = o.cfg.Addr, o.epoch, beat
 		settle(j, *o.homes.Load()...)
+		if replaced := o.replaced.Load(); replaced != nil {
+			j.Replaced = *replaced
+		}
 		for _, r := range j.Rounds() {
 			if rep, ok := reports[nameOf(j, r)]; ok {
 				rep.record(j, r, now)

@@ -76,6 +76,15 @@ func TestAvoidedNodeSaysWhy(t *testing.T) {
 	}
 }
 
+func TestStandbyIsNamedAndSoIsItsTrouble(t *testing.T) {
+	for behind, troubles := range map[time.Duration]int{time.Second: 0, time.Hour: 1} {
+		status := &seampb.StatusResponse{Now: int64(behind), Closed: true, System: &seampb.SystemStatus{Standby: &seampb.Standby{From: "/backups"}}}
+		if got := viewCluster(&admin.Survey{Status: status}, time.Now()); got.Closed != "Standby" || len(got.Troubles) != troubles {
+			t.Errorf("%v behind, it is %q with %q", behind, got.Closed, got.Troubles)
+		}
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	h := New(newFleet(3, 20), anyone)
 	if w := request(h, "GET", "/api/ranges/999"); w.Code != http.StatusNotFound {

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +28,23 @@ type clusterView struct {
 	HotKeys         []hotKeyView  `json:"hotKeys"`
 	Backups         []backupView  `json:"backups"`
 	LaggingFeeds    []string      `json:"laggingFeeds,omitempty"`
+	// Closed has a word if the cluster refuses applications, and Troubles a sentence for each successor, and for a standby that does not keep up.
+	Closed   string   `json:"closed,omitempty"`
+	Troubles []string `json:"troubles,omitempty"`
+}
+
+func viewClosing(status *seampb.StatusResponse, at time.Time) (word string, troubles []string) {
+	standby, troubles := status.System.GetStandby(), admin.Successors(status)
+	if trouble := admin.StandbyTrouble(standby, cmp.Or(status.Now, at.UnixNano())); trouble != "" {
+		troubles = append(troubles, fmt.Sprintf("The cluster is a standby of %s. %s", standby.From, trouble))
+	}
+	switch {
+	case standby != nil:
+		word = "Standby"
+	case status.Closed:
+		word = "Closed"
+	}
+	return word, troubles
 }
 
 type backupView struct {
@@ -107,6 +125,7 @@ func viewCluster(s *admin.Survey, at time.Time) clusterView {
 	v := clusterView{Time: at.UnixMilli(), Interval: interval(s).Milliseconds(), Cluster: s.Status.Cluster, Via: s.Addr(s.Status.Store),
 		UnderReplicated: s.Status.UnderReplicated, Unavailable: s.Status.Unavailable, Findings: []findingView{}, Nodes: []nodeView{}, Ranges: []rangeView{}, HotKeys: hottest(s),
 		Backups: viewBackups(s.Status.System.GetBackups(), at), LaggingFeeds: admin.LaggingFeeds(s.Status)}
+	v.Closed, v.Troubles = viewClosing(s.Status, at)
 	for _, f := range s.Status.Findings {
 		v.Findings = append(v.Findings, findingView{admin.Effect(f), f.Reason, f.Count})
 	}

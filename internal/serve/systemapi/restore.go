@@ -19,8 +19,8 @@ func (s *Service) mark(ctx context.Context, key string) error {
 			return nil, nil
 		}
 		puts := []*seampb.SystemUpdate_Put{c.Records.Replace(key, []byte{1})}
-		if key == system.RestoredKey { // the history that a cursor has kept so far is gone
-			puts = append(puts, c.DropCursors()...)
+		if key == system.RestoredKey { // the history that a pin or a cursor has kept so far is gone
+			puts = append(puts, c.DropHistory())
 		}
 		return &seampb.SystemUpdate{Puts: puts}, nil
 	}, key, system.PinsKey)

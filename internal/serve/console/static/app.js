@@ -91,21 +91,24 @@ function render() {
 function renderHealth(view) {
   const present = view.nodes.filter((n) => n.state !== "gone");
   const down = present.filter((n) => tone(n.state) === "bad").length;
-  const [level, word] = view.unavailable ? ["bad", "Unavailable"] : down || view.underReplicated || view.findings.length ? ["warn", "Degraded"] : ["good", "Healthy"];
+  const troubles = [...(view.troubles ?? []), ...view.backups.filter((b) => b.error).map((b) => `The backup to ${b.to} is failing: ${b.error}`)];
+  const degraded = down || view.underReplicated || view.findings.length || troubles.length;
+  const [level, word] = view.unavailable ? ["bad", "Unavailable"] : degraded ? ["warn", "Degraded"] : ["good", view.closed ?? "Healthy"];
   $("#health").className = `pill ${level}`;
   $("#health").textContent = word;
   const backupAge = Math.min(...view.backups.map((b) => b.age ?? Infinity));
   $("#summary").textContent = [
     `${count(present.length - down)} of ${plural(present.length, "node")} up`,
+    view.closed && "closed to applications",
     view.unavailable && `${plural(view.unavailable, "range")} unavailable`,
     view.underReplicated && `${plural(view.underReplicated, "range")} under-replicated`,
     `${bytes(view.ranges.reduce((sum, r) => sum + r.bytes, 0))} of live data`,
     backupAge < Infinity && `backed up ${ago(backupAge)}`,
   ].filter(Boolean).join(" · ");
   const findings = [
+    ...troubles,
     ...view.findings.map((f) => `${plural(f.count, "range")} ${f.effect}: ${f.reason}`),
     ...present.filter((n) => n.avoided).map((n) => `${n.addr} is avoided: ${n.avoided}`),
-    ...view.backups.filter((b) => b.error).map((b) => `The backup to ${b.to} is failing: ${b.error}`),
     ...(view.laggingFeeds ?? []),
   ];
   $("#findings").hidden = !findings.length;
