@@ -26,7 +26,7 @@ Each has a mutant under R78.
 - **The aim.** A round loads only each key's newest change. If two commands chose different ends, the later one's version would shut out the earlier one's, and going back would then pass over a change. So the end is in the record before the first load, and only rises.
 - **The GC threshold.** A restore sets it to the present when loading begins. A standby's starts at the backup's time, and follows the record. A cluster that has already collected past that time is refused.
 - **Late loads.** A load may arrive again after its key's deletion has been collected, so versions from beneath the threshold are ignored.
-- **The floor.** After a gap, the standby is compared with a full backup, and each load deletes the keys that it lacks. That leaves no deletion for a key that was never there, so a late load of the abandoned round could add one. Each range first logs that it takes no earlier round.
+- **The floor.** After a gap, the standby is compared with a full backup, and the keys that this lacks are deleted. That leaves no deletion for a key that was never there, so a late load of the abandoned round could add one. Each range first logs that it takes no earlier round.
 - **Merges.** A restore lets no range merge, and at first a standby did not either. Beside an archived journal it would have gained thousands of empty ranges a day. Now the left range's leader compares the two once the right one is frozen, when neither can change its phase.
 - **Vacant ranges.** A collection notes when all of a range will be garbage, and the range is then cleared unread. Going back can undo the deletions that made it so.
 
@@ -37,17 +37,27 @@ Request IDs are forgotten by the other cluster's thresholds, and not by the stan
 The nodes could follow by themselves, as they back up. But they would have to store the identity of an encrypted place, and the owners and takeovers of backup jobs would be needed once more.
 The command has no state, so any number may run, and an alert fires if none does.
 
+## A source whose past changes
+
+The rounds assumed that a cluster's past never changes. A restore, an opening or a mended replica changes it, and so does following a drill's copy. Five outside cases ended in a standby that [differed in silence](../bugs/bug-standby-differs-from-its-backup.md).
+Each of those breaks the chain of changes, so no manifest needs a mark: a round that cannot begin just where the last ended is whole. What such a round should do was the question. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Store the old versions too. | It mends only keys that are missing. An opening could not take them back, so `--as-it-is` would give half of a restore. |
+| Replace whatever differs. | The same, and a collection that is under way could delete a version that was written again under its old timestamp. |
+| Clear the standby, and load it anew. | For hours there would be nothing to open, perhaps for the sake of one key. An operator can build another beside it. |
+| Have each load report what it drops. | It sees neither a request ID that only the standby has, nor a version that it stored and should not have. To tell it more changes the log's entries. |
+| **Read the ranges, load what differs and is later than the record, and read them back.** | A standby whose source is restored must be made anew. |
+
+The reads are current ones of the leader, so a difference is never a stale replica's. It counts only if the record has not moved, and stays in the record, so that a service which restarts does not read the data again and again.
+We first meant to compare request IDs by a sum. Chains that overlap give a record twice, and the two sides forget at different moments, so each part keeps 24 bytes for each instead.
+
+In the simulator, `TestStandbysOfARewrittenClusterInStorms` rewrites a made-up source in those ways. Every storm with a real workload also fails if a difference is found.
+
 ## The old cluster
 
-Nothing fences it. A mark in the place could stop its backup, but not its writes. To stop those, it would have to hold a lease from the place, and would then fail whenever the place did.
-
-**Can a program that follows the guide get a wrong answer?** Only if it reaches the old cluster after the opening. The guide used to allow that in two ways: it asked for the old nodes to be stopped or cut off, which nobody can do to a region that is out of reach, and it let the old names be moved to the new nodes.
-Its steps can now always be taken: stop the clients, and restart them with new names only. No node of one cluster tells a client of the other's, since the two have different IDs and share nothing but the place.
-
-| fence | why it was not built |
-| --- | --- |
-| `seam open` leaves a mark, and the old cluster ends when its job sees that | A rehearsal of the switch would end the real cluster. And a region that returns serves for seconds before its job looks, or for good if the place is lost, so the guide's steps would still be needed. |
-| `seam open` refuses while the place still grows | It would catch only an old cluster that is well and reaches the place, and would refuse each rehearsal. The command warns of that. |
+[A mark in the place](replaced-cluster.md) stops it, if the operator asks for that.
 
 ## Measured
 

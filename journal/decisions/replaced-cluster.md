@@ -1,0 +1,27 @@
+# Stopping the old cluster
+
+## The problem
+
+After `seam open` or a restore, an old cluster that only seemed lost goes on acknowledging writes, which the new one never has. One client that was not restarted is enough. The two clusters share only the backup's place.
+
+A rehearsal must never stop the real cluster. We looked for a way to tell one from a disaster, and there is none: a careful rehearsal stops the old nodes first, opens the standby, and starts them again, which is just what a region that returns looks like. So the operator must say which it is, and silence must mean a rehearsal, as it did in 0.4.
+
+## The options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| The old cluster holds a lease from the place. | It is the only complete answer. But the real cluster would stop whenever its place did, and an opening would wait out the lease. |
+| `seam open` ends the old nodes that it reaches. | It needs their addresses and certificates. Whoever can reach them can stop them, and the region that matters is the one out of reach. |
+| A mark in the place ends the old cluster, as a salvage does. | That cannot be undone, so one wrong flag, or anyone who may write to the bucket, would force a salvage. |
+| Every opening leaves a mark that only raises an alert. | Each rehearsal would page somebody, and no write would be saved. |
+| **With `--stop-old-cluster`, a mark has the old cluster refuse applications while it is there.** | The old cluster serves until it sees the mark. |
+
+The job's owner looks every two seconds, apart from its rounds, and every node hears within a second more and saves that. A place that cannot be read changes nothing either way.
+The mark names the cluster, so a place that is used again stops no other. It is written after the opening, so the old cluster is never stopped for one that does not serve.
+Backups, feeds and an operator's reads go on, since the last writes exist nowhere else.
+
+## What is left
+
+The old cluster serves for about three seconds after it reaches the place, and for good if it never does, if its backup is stopped, or if the flag is left out. `TestOldClusterThatMissesItsMarkTakesNoWrite` shows that. `TestOldClusterStopsOnlyOnRequest` holds the rest.
