@@ -14,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
+	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -130,4 +131,31 @@ func TestRestoreGivesOutNoTimeThatTheOldClusterMayHaveReachedSince(t *testing.T)
 		t.Errorf("a write has the timestamp %d, and the old cluster reached %d", wrote, checkpoint)
 	}
 	s.fails(1, "too old", "watch", "", "", "--from", strconv.FormatInt(checkpoint, 10))
+}
+
+func TestLeadOutlastsACopyOfThePlace(t *testing.T) {
+	t.Parallel()
+	first, second := t.TempDir(), t.TempDir()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.backup(first)
+	_, s = startCluster(t, local.Config{Nodes: 1})
+	s.fails(2, "--ahead is from", "restore", "--from", first, "--ahead", "3h")
+	least := time.Now().Add(5 * time.Minute).UnixNano()
+	s.restore(first, "--ahead", "5m")
+	if wrote := int64(decode[item](s, "timestamp", "put", "a", "1").Timestamp); wrote < least {
+		t.Errorf("a write has the timestamp %d, before %d", wrote, least)
+	}
+	s.backup(second)
+
+	manifests, err := filepath.Glob(filepath.Join(second, "manifest-*"))
+	must(t, err)
+	copied := time.Now().Add(time.Hour)
+	must(t, os.Chtimes(manifests[0], copied, copied))
+	nodes, _ := startCluster(t, local.Config{Nodes: 1})
+	operator := admin.New(nodes.Endpoints(), nil)
+	defer operator.Close()
+	loaders, err := operator.FindLoaders(t.Context(), second, 0)
+	if must(t, err); loaders.Lead < 4*time.Minute {
+		t.Errorf("a restore finds a lead of %v", loaders.Lead)
+	}
 }

@@ -45,6 +45,7 @@ type openJSON struct {
 type restoreOptions struct {
 	at, deletedFrom                              moment
 	oldIsGone, pastFork, follow, asItIs, stopOld bool
+	ahead                                        time.Duration
 	identities                                   []string
 }
 
@@ -89,8 +90,10 @@ the key. See docs/backup.md.`,
 				return invalid(fmt.Errorf("--%s needs --prefix", name))
 			}
 		}
-		if o.stopOld && (o.follow || f.Changed("prefix")) {
-			return invalid(errors.New(`--stop-old-cluster is for a cluster that takes over, so it goes with neither --prefix nor --follow: give it to "seam open"`))
+		if (o.stopOld || o.ahead != 0) && (o.follow || f.Changed("prefix")) {
+			return invalid(errors.New(`--stop-old-cluster and --ahead are for a cluster that takes over, so they go with neither --prefix nor --follow: give them to "seam open"`))
+		} else if err := o.checkAhead(); err != nil {
+			return err
 		}
 		if o.follow && (f.Changed("prefix") || f.Changed("at")) {
 			return invalid(errors.New("--follow restores all keys up to the latest time, so it takes neither --prefix nor --at"))
@@ -121,14 +124,32 @@ the key. See docs/backup.md.`,
 	// --past-fork is off by default, since the later backups may be a drill's. Give it if they are not, and the place cannot be changed (journal/bugs/bug-copy-writes-first.md).
 	f.BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the place: take its later backups for the real one's")
 	f.BoolVar(&o.oldIsGone, "old-nodes-are-gone", false, "after a salvage: allow the old cluster's certificate authority or addresses, as none of its disks can ever serve again")
-	o.addStopOld(cmd)
+	o.addTakeover(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagDirname("from")))
 	return cmd
 }
 
-// --stop-old-cluster is off by default, since nothing else tells a disaster from a rehearsal. Give it in every real switch (journal/decisions/replaced-cluster.md).
-func (o *restoreOptions) addStopOld(cmd *cobra.Command) {
+// addTakeover adds the flags that are about the old cluster.
+func (o *restoreOptions) addTakeover(cmd *cobra.Command) {
+	// --ahead is 0 by default, since it moves every deadline. Give it if the old cluster's time jumped after its last backup (journal/bugs/bug-feed-resumed-across-a-restore.md).
+	cmd.Flags().DurationVar(&o.ahead, "ahead", 0, "begin this cluster's time so far ahead of the clock, if the old one's was further ahead than its backups show")
+	// --stop-old-cluster is off by default, since nothing else tells a disaster from a rehearsal. Give it in every real switch (journal/decisions/replaced-cluster.md).
 	cmd.Flags().BoolVar(&o.stopOld, "stop-old-cluster", false, "this is no rehearsal: have the old cluster refuse applications, as soon as its backup reaches the place")
+}
+
+func (o restoreOptions) checkAhead() error {
+	if o.ahead < 0 || o.ahead > time.Hour {
+		return invalid(fmt.Errorf("--ahead is from 0 to 1h, not %v", o.ahead))
+	}
+	return nil
+}
+
+// reached is the time that the operator says the old cluster may have reached, or 0.
+func (o restoreOptions) reached() int64 {
+	if o.ahead == 0 {
+		return 0
+	}
+	return time.Now().Add(o.ahead).UnixNano()
 }
 
 // timeToRestore counts a time ago back from the cluster's clock, as every read does.
@@ -303,7 +324,7 @@ func (s *session) load(ctx context.Context, send restore.Send, loaders *admin.Lo
 	loaders.Follows = o.follow
 	cfg := restore.Config{
 		Manifest: m, Send: send, Files: loaders, Parallel: loaders.Parallel(), Prepare: loaders.Prepare, Progress: steps.update,
-		Now: time.Now().UnixNano(), Reached: loaders.Reached, Lead: loaders.Lead, Nodes: loaders, Standby: o.follow,
+		Now: time.Now().UnixNano(), Reached: max(loaders.Reached, o.reached()), Lead: loaders.Lead, Nodes: loaders, Standby: o.follow,
 	}
 	s.warn(loaders.Doubts)
 	s.warnUnheld(loaders.Hold(ctx))
@@ -358,7 +379,7 @@ func (s *session) restore(ctx context.Context, c *client.Client, from string, o 
 		fmt.Fprintf(s.err, "warning: the old cluster's time had jumped to %s, and this one's has not: discard every checkpoint and revision of the old one\n", clockTime(cfg.Reached))
 	}
 	if cfg.GuessesLead() {
-		fmt.Fprintf(s.err, "warning: by its files' times the old cluster's time was %v ahead of the clocks, so this one's is too\n", cfg.Lead.Round(time.Second))
+		fmt.Fprintf(s.err, "warning: by its backups the old cluster's time was %v ahead of the clocks, so this one's is too\n", cfg.Lead.Round(time.Second))
 	}
 	if loaders.Inexact {
 		fmt.Fprintln(s.err, `warning: the settings or policies were changed about that time, and the backup does not say how: check "seam config get" and "seam policy list"`)
@@ -419,7 +440,7 @@ admin certificate. Use them to correct what "seam doubt report" names. See docs/
 		if err == nil {
 			o.identities, err = identitiesOf(cmd)
 		}
-		if err != nil {
+		if err := cmp.Or(o.checkAhead(), err); err != nil {
 			return err
 		}
 		send := toLeaders(c)
@@ -428,8 +449,8 @@ admin certificate. Use them to correct what "seam doubt report" names. See docs/
 				return err
 			}
 		}
-		if o.stopOld {
-			return invalid(errors.New("--stop-old-cluster is for a standby, and this cluster is none"))
+		if o.stopOld || o.ahead != 0 {
+			return invalid(errors.New("--stop-old-cluster and --ahead are for a standby, and this cluster is none"))
 		}
 		if err := send.Open(ctx, rangesAtOnce); err != nil {
 			return err
@@ -444,7 +465,7 @@ admin certificate. Use them to correct what "seam doubt report" names. See docs/
 	// --as-it-is is off by default, since it gives up writes that the place may still have. Give it if the place is lost too (journal/decisions/standby.md).
 	cmd.Flags().BoolVar(&o.asItIs, "as-it-is", false, "open a standby at the time that it has reached, without a look at its place")
 	cmd.Flags().BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the standby's place: take its later backups for the real one's")
-	o.addStopOld(cmd)
+	o.addTakeover(cmd)
 	cobra.CheckErr(cmd.Flags().MarkHidden("escaped"))
 	return cmd
 }

@@ -214,6 +214,7 @@ func (s *session) openStandby(ctx context.Context, c *client.Client, o restoreOp
 				err, clockTime(f.Record.Through))
 		}
 	}
+	f.Reached = o.reached()
 	if err := f.Open(ctx, time.Now().UnixNano()); err != nil {
 		return true, fmt.Errorf("%w; run the command again to go on", err)
 	}
@@ -226,9 +227,11 @@ func (s *session) openStandby(ctx context.Context, c *client.Client, o restoreOp
 	const lookWithin = 3 * time.Second // the place may be lost
 	soon, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
-	if later, err := f.nodes.Survey(soon, f.Record); err == nil && later.Latest > f.Record.Through {
+	later, _ := f.nodes.Survey(soon, f.Record)
+	if later.Latest > f.Record.Through {
 		fmt.Fprintf(s.err, "warning: the place has backups up to %s, so the old cluster went on after this one's time: stop its nodes if they still run\n", clockTime(later.Latest))
 	}
+	s.warn(later.Doubts)
 	_ = f.nodes.Release(soon, f.Record) // it lapses anyway
 	return true, s.printOpened(ctx, f)
 }
@@ -239,11 +242,10 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if !f.Record.Follows() {
 		return nil
 	}
-	place, err := f.nodes.Survey(ctx, f.Record)
-	for began := time.Now(); err != nil; place, err = f.nodes.Survey(ctx, f.Record) {
-		if time.Since(began) > openPatience || !sleep.For(ctx, lookEvery) {
-			return err
-		}
+	surveyed := f.Record.Through
+	place, err := f.survey(ctx)
+	if err != nil {
+		return err
 	}
 	for movedAt := time.Now(); f.Record.Follows() && f.Record.Through < place.Latest; {
 		was := f.Record
@@ -256,7 +258,19 @@ func (f *follower) catchUp(ctx context.Context) error {
 			return cmp.Or(err, fmt.Errorf("one node sees a backup of %s there, and the others do not", clockTime(place.Latest)))
 		}
 	}
-	return f.CheckFork(place.Fork.Before(f.Record.Through))
+	if f.Record.Follows() && f.Record.Through != surveyed { // only now can a loss at the end of the place show
+		place, err = f.survey(ctx)
+	}
+	return cmp.Or(err, f.CheckFork(place.Fork.Before(f.Record.Through)))
+}
+
+func (f *follower) survey(ctx context.Context) (backup.Reach, error) {
+	for began := time.Now(); ; {
+		place, err := f.nodes.Survey(ctx, f.Record)
+		if err == nil || time.Since(began) > openPatience || !sleep.For(ctx, lookEvery) {
+			return place, err
+		}
+	}
 }
 
 // stopOld follows the opening, so that the old cluster is never stopped for one that does not serve.

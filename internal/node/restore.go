@@ -159,7 +159,7 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 	}
 	return d, s.with(ctx, req, func(l foundImage, _ keys.Span) error {
 		if l.Image == nil { // nothing is new to a standby
-			d.Reached, d.Fork = l.Latest, int64(l.Fork)
+			d.Reached, d.Fork, d.Doubts = l.Latest, int64(l.Fork), l.Doubts
 		} else if req.Backup == 0 {
 			d.Manifest, d.Reached, d.Base, d.Whole = l.Outline(), l.Latest, l.Base(), l.Whole
 			records, redo, exact := l.System()
@@ -170,7 +170,7 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 			if d.Manifest.Salvage == nil { // a salvage's ID depends on its records
 				d.Manifest.System = systemapi.Trimmed(d.Manifest.System)
 			}
-			d.Lead, d.Fork, d.Doubts = int64(l.Lead), int64(l.Fork.Before(d.Manifest.Timestamp)), l.Doubts
+			d.Lead, d.Fork, d.Doubts = max(int64(l.Lead), d.Manifest.Lead), int64(l.Fork.Before(d.Manifest.Timestamp)), l.Doubts
 		}
 		return nil
 	})

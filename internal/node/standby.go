@@ -23,11 +23,7 @@ func (s *restoreService) round(ctx context.Context, run *restoreRun, req *restor
 		return l, err
 	}
 	if req.Survey {
-		tail, err := backup.ReadTail(ctx, bucket, req.Since)
-		if err == nil {
-			l.Latest = tail.Latest()
-			l.Fork, err = backup.ReadFork(ctx, bucket)
-		}
+		l.Reach, err = backup.Survey(ctx, bucket, req.Since)
 		return l, err
 	}
 	if req.Backup == 0 {

@@ -14,8 +14,9 @@ So history now also begins after the clock plus that lead, within the same two h
 The independent test of this fix showed that files from another time zone then set a sound cluster an hour ahead (`TestFilesFromAnotherTimeZoneSetNoClusterAhead`).
 So a lead of over ten minutes counts only if the last backup is itself ahead of the clock. Otherwise the two cases leave the same files.
 
-No fix is possible if the time jumped after the last backup, if the place's clock was as far ahead, or if a copy of the files has lost their times.
-The restore then sees just what a cluster with right clocks would have left, and a bare timestamp cannot tell two clusters apart.
+We then held that no fix is possible if the place's clock was as far ahead, or if a copy of the files has lost their times. That was wrong too: since 0.5 a manifest records the lead itself (`TestLeadOutlastsACopyOfThePlace`).
+None is possible if the time jumped after the last backup, or every old clock was wrong. The restore then sees just what a cluster with right clocks would have left, and a bare timestamp cannot tell two clusters apart.
+An operator who knows better passes `--ahead`, as to etcd's `--bump-revision`.
 A consumer must start afresh after a restore, and `Config.Cluster` makes the Go client insist on it.
 That holds only for a bare timestamp. A feed now resumes from [a position](../decisions/questions-and-positions.md), which names its cluster.
 

@@ -129,7 +129,10 @@ func (s *Standby) Survey(ctx context.Context, record *seampb.Standby) (reach bac
 		} else if reach.Latest == 0 {
 			defer time.AfterFunc(surveyPatience, cancel).Stop()
 		}
-		reach.Latest, reach.Fork = max(reach.Latest, a.Reached), cmp.Or(reach.Fork, backup.Fork(a.Fork))
+		if a.Reached >= reach.Latest {
+			reach.Latest, reach.Doubts = a.Reached, a.Doubts
+		}
+		reach.Fork = cmp.Or(reach.Fork, backup.Fork(a.Fork))
 	}
 	if reach.Latest == 0 {
 		return reach, cmp.Or(failure, error(&Error{"the cluster", codes.Unavailable, "no node answers"}))

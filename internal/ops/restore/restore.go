@@ -104,7 +104,7 @@ func (cfg Config) historyAfter() int64 {
 // longestGuess is less than the error in files' times that have been read in another time zone.
 const longestGuess = 10 * time.Minute
 
-// GuessesLead reports whether the new cluster's time is set ahead on the word of the files' times alone.
+// GuessesLead reports whether the new cluster's time is set ahead on the word of a lead that may be one wrong clock's.
 func (cfg Config) GuessesLead() bool {
 	return cfg.Reached <= cfg.Now && 0 < cfg.Lead && cfg.Lead <= longestGuess
 }

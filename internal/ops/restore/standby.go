@@ -81,6 +81,8 @@ type Standby struct {
 	Parallel int
 	// CheckFork may refuse a time that could be of a copy of the other cluster.
 	CheckFork func(backup.Fork) error
+	// Reached is a time that the other cluster may have reached, whatever its place says, or 0.
+	Reached int64
 
 	// Record is as it was last seen.
 	Record *seampb.Standby
@@ -286,7 +288,7 @@ func (s *Standby) Open(ctx context.Context, wall int64) error {
 
 func (s *Standby) enterState(ctx context.Context, state seampb.Standby_State) error {
 	next := s.Record.CloneVT()
-	next.State, next.Error = state, ""
+	next.State, next.Error, next.Reached = state, "", max(next.Reached, s.Reached)
 	_, err := s.swap(ctx, next, nil)
 	return err
 }

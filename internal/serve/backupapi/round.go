@@ -385,6 +385,12 @@ func (r *round) finish(ctx context.Context) error {
 // write reports whether the manifest was there already. An earlier owner's holds the same data, if it is whole.
 func (r *round) write(ctx context.Context, c *system.Copy) (existed bool, err error) {
 	m := &backup.Manifest{Cluster: r.cfg.ClusterID(), Since: r.name.Since, Timestamp: r.name.Timestamp, Spans: r.spans}
+	st, err := r.cfg.Store()
+	if err != nil {
+		return false, err
+	}
+	now, _ := st.Time()
+	m.Lead = int64(backup.LeadOf(now, time.Now().UnixNano()))
 	if m.RequestKeep, err = r.requestKeep(c); err != nil {
 		return false, err
 	}

@@ -84,4 +84,6 @@ func roundBesideALaterBackup(t *testing.T, job *seampb.BackupJob, name backup.Na
 
 type defaultStore struct{ systemapi.Store }
 
+func (defaultStore) Time() (int64, bool) { return 0, false }
+
 func (defaultStore) Settings() *settings.Settings { return new(settings.Default()) }

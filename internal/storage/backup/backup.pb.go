@@ -44,6 +44,8 @@ type Manifest struct {
 	Authors *Authors `protobuf:"bytes,9,opt,name=authors,proto3" json:"authors,omitempty"`
 	// The request.keep of the node that wrote it, in nanoseconds. A salvage and an earlier release have 0.
 	RequestKeep int64 `protobuf:"varint,10,opt,name=request_keep,json=requestKeep,proto3" json:"request_keep,omitempty"`
+	// How many nanoseconds the cluster's time was ahead of that node's clock, if by seconds. Unlike the file's time, it outlasts a copy of the place.
+	Lead int64 `protobuf:"varint,30,opt,name=lead,proto3" json:"lead,omitempty"`
 	// In an encrypted place: the whole manifest, as an age file. Around it are only the times, the cluster, the authors and a bare span for each file.
 	Sealed        []byte `protobuf:"bytes,40,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -139,6 +141,13 @@ func (x *Manifest) GetAuthors() *Authors {
 func (x *Manifest) GetRequestKeep() int64 {
 	if x != nil {
 		return x.RequestKeep
+	}
+	return 0
+}
+
+func (x *Manifest) GetLead() int64 {
+	if x != nil {
+		return x.Lead
 	}
 	return 0
 }
@@ -796,7 +805,7 @@ var File_internal_storage_backup_backup_proto protoreflect.FileDescriptor
 
 const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\n" +
-	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\xf2\x02\n" +
+	"$internal/storage/backup/backup.proto\x12\x0eseam.backup.v1\x1a\x15api/seampb/item.proto\x1a\x18api/seampb/restore.proto\x1a\x1fapi/seampb/system_records.proto\"\x86\x03\n" +
 	"\bManifest\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05since\x18\a \x01(\x10R\x05since\x12\x18\n" +
@@ -807,7 +816,8 @@ const file_internal_storage_backup_backup_proto_rawDesc = "" +
 	"\x06author\x18\b \x01(\aR\x06author\x121\n" +
 	"\aauthors\x18\t \x01(\v2\x17.seam.backup.v1.AuthorsR\aauthors\x12!\n" +
 	"\frequest_keep\x18\n" +
-	" \x01(\x03R\vrequestKeep\x12\x16\n" +
+	" \x01(\x03R\vrequestKeep\x12\x12\n" +
+	"\x04lead\x18\x1e \x01(\x03R\x04lead\x12\x16\n" +
 	"\x06sealed\x18( \x01(\fR\x06sealedJ\x04\b\x01\x10\x02\"u\n" +
 	"\aAuthors\x120\n" +
 	"\aauthors\x18\x01 \x03(\v2\x16.seam.backup.v1.AuthorR\aauthors\x12\x1c\n" +

@@ -34,6 +34,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Author = m.Author
 	r.Authors = m.Authors.CloneVT()
 	r.RequestKeep = m.RequestKeep
+	r.Lead = m.Lead
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -379,6 +380,9 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 		return false
 	}
 	if this.RequestKeep != that.RequestKeep {
+		return false
+	}
+	if this.Lead != that.Lead {
 		return false
 	}
 	if string(this.Sealed) != string(that.Sealed) {
@@ -772,6 +776,13 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.Lead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lead))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RequestKeep != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestKeep))
@@ -1479,6 +1490,9 @@ func (m *Manifest) SizeVT() (n int) {
 	if m.RequestKeep != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestKeep))
 	}
+	if m.Lead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lead))
+	}
 	l = len(m.Sealed)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1982,6 +1996,25 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestKeep |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lead", wireType)
+			}
+			m.Lead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3587,6 +3620,25 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestKeep |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lead", wireType)
+			}
+			m.Lead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 )
 
 const (
@@ -52,12 +53,37 @@ func (t Tail) Reach(ctx context.Context, at int64) (r Reach, err error) {
 	}
 	h, err := ReadHistory(ctx, t.bucket, max(t.since-1, 0))
 	if err != nil || len(h.Manifests()) == 0 {
-		return r, cmp.Or(err, fmt.Errorf("its backups were deleted while they were read: %w", ErrAway))
+		return r, cmp.Or(err, errDeletedMeanwhile)
 	}
 	r, err = h.reach(ctx, t.bucket)
 	r.Latest = t.Latest()
 	return r, err
 }
+
+// rivalsWithin is how far before its own time a standby looks for the manifests of a copy, as it opens.
+const rivalsWithin = time.Hour
+
+// Survey is for the opening of a standby, and needs no identity. It fails if the place has lost what came after the standby's time.
+func Survey(ctx context.Context, b Bucket, since int64) (Reach, error) {
+	tail, err := ReadTail(ctx, b, since)
+	if err != nil {
+		return Reach{}, err
+	} else if _, err := tail.Reach(ctx, since); err != nil {
+		return Reach{}, err
+	}
+	h, err := ReadHistory(ctx, b, max(since-int64(rivalsWithin), 0))
+	if err != nil || len(h.Manifests()) == 0 {
+		return Reach{}, cmp.Or(err, errDeletedMeanwhile)
+	}
+	r, err := h.reach(ctx, b)
+	if last := h[len(h)-1]; last.inPart() {
+		r.ahead = last.Timestamp
+	}
+	r.Doubts = append(r.Doubts, r.LeftOut(since)...)
+	return r, err
+}
+
+var errDeletedMeanwhile = fmt.Errorf("its backups were deleted while they were read: %w", ErrAway)
 
 // Changes returns an image of just the changes up to the end of a manifest. If at is 0, it takes as many as make a round.
 // It returns nil if no manifests lead there.

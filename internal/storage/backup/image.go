@@ -42,7 +42,7 @@ func (im *Image) Outline() *Manifest {
 	if im.at == 0 {
 		return im.base
 	}
-	outline := &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: im.base.Spans, RequestKeep: im.requestKeep()}
+	outline := &Manifest{Cluster: im.base.Cluster, Timestamp: im.at, Spans: im.base.Spans, RequestKeep: im.requestKeep(), Lead: im.chain()[len(im.changes)].Lead}
 	if outline.System, _, _ = im.System(); len(im.changes) == 0 {
 		return outline
 	}

@@ -50,3 +50,16 @@ func TestPartialsServeOnlyWhatTheyHaveAndOutlastAPrune(t *testing.T) {
 		t.Error("an old one was not pruned:", err)
 	}
 }
+
+func TestSurveyOfAPlaceCountsPartialManifests(t *testing.T) {
+	ctx, b, n := t.Context(), InMemory(), Name{10, 20}
+	if err := errors.Join(
+		WriteManifest(ctx, b, &Manifest{Cluster: "c", Timestamp: 10, Spans: []*Span{{Timestamp: 10}}}),
+		WritePartial(ctx, b, &Manifest{Cluster: "c", Since: n.Since, Timestamp: n.Timestamp, Spans: []*Span{n.Hole(keys.Span{})}}),
+	); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Survey(ctx, b, 10); err != nil || r.Latest != 10 || len(r.Doubts) != 1 {
+		t.Errorf("got %+v, %v", r, err)
+	}
+}

@@ -98,6 +98,14 @@ func (h History) strayData(ctx context.Context, b Bucket) ([]string, error) {
 	return []string{fmt.Sprintf("the place has data of a later backup, through %s, with no manifest: either that is lost, or the backup has not finished", describeTime(latest.Timestamp))}, nil
 }
 
+// LeadOf returns how far a time is ahead of a clock, or 0 if that is too little to tell.
+func LeadOf(at, clock int64) time.Duration {
+	if lead := time.Duration(at - clock); lead >= leastLead {
+		return lead
+	}
+	return 0
+}
+
 // survey sets Latest and Lead. names end with the place's newest.
 func (r *Reach) survey(ctx context.Context, b Bucket, names []Name) error {
 	names = names[max(len(names)-leadSamples, 0):]
@@ -107,8 +115,8 @@ func (r *Reach) survey(ctx context.Context, b Bucket, names []Name) error {
 	}
 	for _, n := range names {
 		r.Latest = n.Timestamp
-		if file, found := files[n.File()]; found && n.Timestamp-file.Modified >= int64(leastLead) {
-			r.Lead = max(r.Lead, time.Duration(n.Timestamp-file.Modified))
+		if file, found := files[n.File()]; found {
+			r.Lead = max(r.Lead, LeadOf(n.Timestamp, file.Modified))
 		}
 	}
 	return nil
