@@ -14,6 +14,8 @@ import (
 
 // clients is the state that all simulated callers share.
 type clients struct {
+	// patience is added to the time that an attempt or a reminder has. A real client waits for as long as the node answers its pings.
+	patience time.Duration
 	routes *directory.Table
 	nonces uint32
 	// active counts the calls that are not done.
@@ -187,7 +189,7 @@ func (call *Call) attempt() {
 	travel(func() {
 		call.submit(to, request, func(response *seampb.Response) { travel(func() { take(response) }) })
 	})
-	c.After(c.between(100*time.Millisecond, 2*time.Second), func() { end(unanswered()) })
+	c.After(c.clients.patience+c.between(100*time.Millisecond, 2*time.Second), func() { end(unanswered()) })
 }
 
 // travel takes a message to or from a caller, unless it is lost.

@@ -215,7 +215,7 @@ func (r recovering) Remind(reminder *seampb.Reminder, timeout time.Duration, the
 			}
 		})
 	}
-	c.After(timeout, func() { end(false) })
+	c.After(timeout+c.clients.patience, func() { end(false) })
 	id := reminder.Session.Coordinator
 	if id > uint64(len(c.txns.coordinators)) { // it was another cluster's
 		return

@@ -49,8 +49,6 @@ type adding struct {
 // addLock is what a lock has, if it is one.
 type addLock struct {
 	adds bool
-	// short is set once a transaction has not fitted, so that it is asked for anew.
-	short   bool
 	allowed steps.Escrow
 	askedIn uint64 // round
 	// net is what the batch has added under it, and delta the part of that which is unwritten.
@@ -141,7 +139,7 @@ func (s *session) runShort(b *batch, t *Transaction) bool {
 	if u == nil {
 		return s.isNew(t) && s.run(b, t) || t.done
 	}
-	switch u.slot.short, s.news = true, true; {
+	switch u.slot.renews, s.news = true, true; {
 	case s.tickets.isOrdered(u.slot) && u.cameLate():
 	case (t.yields || !s.tickets.isOrdered(u.slot)) && t.misses < mostMisses:
 		t.misses++
@@ -193,14 +191,6 @@ func (s *session) awaitsTurn(t *Transaction, busy *slot) bool {
 	}
 	crowded := busy.recurs || busy.askers > 1 && busy.asked&sole != 0
 	return t.sharing != 0 && !t.hasSpans && !t.narrowed && s.now-busy.busySince <= s.turn() && !(t.yieldsFor(busy) && crowded)
-}
-
-// renewAddLocks has those that others want too asked for anew, while the transaction waits for a busy key.
-// Newcomers would keep them for ever, though the holder of that key may be waiting for one.
-func (t *Transaction) renewAddLocks() {
-	for l := range t.slots {
-		l.short = l.short || l.adds && l.askers > 1
-	}
 }
 
 func (s *session) sendBack(t *Transaction, contended *slot) bool {

@@ -149,7 +149,7 @@ func (s *session) isDue(l *slot) bool {
 	if s.now < l.soleUntil {
 		l.wants |= sole
 	}
-	if l.grant != 0 && (!l.wanted || l.adds && (l.short || !l.serves(l.wants))) { // a copy of the Lock would only return it
+	if l.grant != 0 && (!l.wanted || l.renews || l.adds && !l.serves(l.wants)) { // a copy of the Lock would only return it
 		s.giveUp(l)
 	}
 	l.locking, l.asked = l.wanted && !l.serves(l.wants), l.wants

@@ -58,6 +58,8 @@ func (s *session) forecastOf(l *slot) *forecast {
 	if f.draft != s.drafted {
 		if f.draft, f.version, f.last = s.drafted, f.known-1, 0; l.has&steps.WantsItem != 0 && !l.adds {
 			f.version = l.cell.Version
+		} else if l.refusal == steps.Busy { // its holder will change it, and may need the very key that would be guessed
+			f.version = -1
 		}
 	}
 	return f
@@ -103,7 +105,9 @@ func (s *session) foresee(t *Transaction) {
 func (s *session) guessKey(t *Transaction, leg int) (known bool) {
 	u := &t.uses[leg]
 	s.scratch, known = t.plan.AppendKey(s.scratch[:0], leg, t.guess.at, func(counter int) int64 { return t.uses[counter].slot.forecast.version })
-	if known && (u.slot == nil || !bytes.Equal(u.slot.Key, s.scratch)) {
+	if !known {
+		u.slot = nil
+	} else if u.slot == nil || !bytes.Equal(u.slot.Key, s.scratch) {
 		u.slot = s.slotOf(hashOf(s.scratch), bytes.Clone(s.scratch))
 	}
 	return known
@@ -170,7 +174,8 @@ func (t *Transaction) stamp(earliest int64) int64 {
 // guessAgain leaves a transaction that lacks a computed key with its other locks, for the next draft. It returns false.
 func (s *session) guessAgain(t *Transaction) bool {
 	t.run.Begin(&t.plan)
-	t.passes, t.trail.lacked, t.guess.at = t.passes+1, 0, 0 // the next grants would be too late for that
+	t.trail.lacked, t.guess.at = 0, 0 // the next grants would be too late for that
+	s.passOver(t, true)
 	s.Stats.WrongGuesses++
 	return false
 }

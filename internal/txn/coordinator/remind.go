@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,7 +32,9 @@ func (c *Coordinator) Remind(r *seampb.Reminder) (keep bool) {
 	c.now = c.cluster.Mono()
 	for p := range steps.Parts(r.Parts) {
 		l := s.seeTo(p)
-		if l == nil {
+		if l == nil && p.IsSpan() && s.mayHaveReleased(p) {
+			continue
+		} else if l == nil {
 			s.lose()
 			return false
 		} else if s.store == 0 && s.waited(l) >= s.stretch(silentAfter) {
@@ -42,6 +45,20 @@ func (c *Coordinator) Remind(r *seampb.Reminder) (keep bool) {
 		}
 	}
 	return true
+}
+
+// mayHaveReleased reports whether the reminder of a span that the session does not have may have crossed the Unlock.
+// It has not, if a leader speaks of that grant again.
+func (s *session) mayHaveReleased(lock steps.Part) bool {
+	if i := s.pieces.from(lock.Key); i < len(s.pieces) && s.pieces[i].Meets(lock.Extent) && !s.reaches(s.pieces[i]) {
+		return false
+	}
+	maps.DeleteFunc(s.unknownSpans, func(_ int64, at time.Duration) bool { return s.now-at > s.stretch(unreachedAfter) })
+	first, seen := s.unknownSpans[lock.Grant]
+	if !seen {
+		s.unknownSpans[lock.Grant] = s.now
+	}
+	return !seen || s.now-first < s.patience()
 }
 
 // sendOn is for an unfit node that a leader can call, and that cannot get its own steps through. Its callers go on at another node,

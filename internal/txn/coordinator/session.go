@@ -39,6 +39,8 @@ type session struct {
 	byKey         index
 	pieces        pieces
 	spare         []*slot
+	// unknownSpans has, by their grants, when it was first reminded of spans that are in no piece.
+	unknownSpans map[int64]time.Duration
 	// readings counts the pieces that are being read, and helpers those beside others of their survey.
 	readings, helpers int
 	// heldBytes is what the values and records of their grants take.
@@ -64,7 +66,7 @@ type session struct {
 }
 
 func (c *Coordinator) open() {
-	s := &session{Coordinator: c, heard: c.cluster.Heard(), byKey: newIndex(), atHome: max(c.now, 1), busyAt: c.now, wakeAt: Never}
+	s := &session{Coordinator: c, heard: c.cluster.Heard(), byKey: newIndex(), unknownSpans: map[int64]time.Duration{}, atHome: max(c.now, 1), busyAt: c.now, wakeAt: Never}
 	s.id = &seampb.Session{Home: c.home, Nonce: max(c.cluster.Random(), 1), Coordinator: c.store}
 	c.session, s.tickets.s = s, s
 	s.send(s.id.Home, &seampb.SessionStep{Kind: seampb.SessionStep_OPEN, Session: s.id}, nil, func(resp *seampb.Response) {

@@ -61,6 +61,8 @@ type lock struct {
 	dropped           steps.Periods
 	memory            *memory
 	addLock
+	// renews has it released and asked for anew, for a larger allowance or to let another session have its turn.
+	renews bool
 
 	// last is the timestamp of the last transaction that used it, or 0. If shared is set, that only added to it, and so may the next.
 	last   int64

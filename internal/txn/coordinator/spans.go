@@ -113,9 +113,10 @@ func (s *session) takeSpans(members []*Transaction) bool {
 	if !slices.ContainsFunc(s.slots, inTheWay) && s.form(s.whoseSpansAreFree(members)) {
 		return true
 	}
-	if s.now-max(t.since, t.notBefore) > s.patience() { // it must not keep others out for a range that is away
-		s.pause(t)
-		t.notBefore, t.timeouts = t.notBefore+s.patienceOf(t), t.timeouts+1
+	if slices.ContainsFunc(s.slots, func(l *slot) bool { return l.wasJustUsed() && t.spans.meets(l.Extent) }) {
+		t.movedAt = s.now
+	} else if s.claimHasStalled(t) {
+		s.dropClaim(t)
 	}
 	return false
 }

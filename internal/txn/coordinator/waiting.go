@@ -14,13 +14,8 @@ import (
 // do not deadlock. If that lasts, or a fence or a slow range is in its way, it stands back: it waits for that one lock, and lets go of the others.
 // So a range that is away holds up nobody but those who need it. No answer depends on any of this (R33).
 
-const (
-	// One that has been passed over by so many batches keeps its keys from younger transactions, if those are using one that it lacks.
-	// To keep a vital key is to stop them all.
-	mostPasses, mostVitalPasses = 3, 12
-	// One that fences have kept out for insistAfter passes them, and spoils their scans. So that is as long as a fence may hold.
-	insistAfter = time.Second
-)
+// One that fences have kept out for insistAfter passes them, and spoils their scans. So that is as long as a fence may hold.
+const insistAfter = time.Second
 
 // waiting is how far an active transaction has got.
 type waiting struct {
@@ -32,6 +27,8 @@ type waiting struct {
 	notBefore        time.Duration
 	// behind is set while it waits for another's claim, and claimed if it ever has.
 	behind, claimed bool
+	// movedAt is when a batch last used a key that its own claim waits for.
+	movedAt time.Duration
 	// party is nil unless it has spans and has joined. alone is set once it has had to leave one for what the others did.
 	party *party
 	alone bool
@@ -202,12 +199,6 @@ func (s *session) narrow(t *Transaction, obstacle *slot, keepsLower bool) (dropp
 	return dropped
 }
 
-// patienceOf grows each time that a transaction runs out of it, so that in the end it outlasts a slow range or session.
-func (s *session) patienceOf(t *Transaction) time.Duration {
-	const mostDoublings = 7
-	return s.patience() << min(t.timeouts, mostDoublings)
-}
-
 // ready reports whether an active transaction has all its locks. If not, it decides which of them it goes on waiting for.
 func (s *session) ready(t *Transaction) bool {
 	if !t.joined {
@@ -232,14 +223,22 @@ func (s *session) ready(t *Transaction) bool {
 		}
 	}
 	if busy != nil {
-		t.renewAddLocks()
+		s.renewLocks(t, busy)
 	}
 	switch {
 	case granted && t.narrowed: // it asks for the rest again
+		s.passOver(t, t.refusal == steps.Busy)
+		passes := t.passes
 		t.leave()
+		t.passes = passes
+		return false
 	case granted:
 		return !kept
 	case busy != nil && fenced == nil && s.awaitsTurn(t, busy):
+	case busy != nil && fenced == nil && s.waitsWithSpans(t, busy):
+		if s.claimHasStalled(t) {
+			s.dropClaim(t)
+		}
 	case busy != nil && t.yieldsFor(busy):
 		s.sendBack(t, busy)
 	case busy != nil && s.outranked && !busy.queues: // two sessions that both have thousands waiting for the same keys get little done
@@ -252,15 +251,12 @@ func (s *session) ready(t *Transaction) bool {
 		if s.narrow(t, cmp.Or(busy, late), false) {
 			t.timeouts++
 		}
-	case overtaken && t.passes >= mostPasses && !t.narrowed && !t.surveying:
-		for l := range t.slots {
-			if t.passes >= mostVitalPasses || !l.isVital(len(s.active)) {
-				l.keptIn = s.passes
-			}
-		}
-		fallthrough
 	default:
-		t.passes++
+		s.passOver(t, overtaken && !t.surveying && (!t.narrowed || t.refusal == steps.Busy && late == nil))
+		return false
+	}
+	if busy != nil && fenced == nil && late == nil && !t.done && s.isTakingTurns(busy) {
+		s.passOver(t, true)
 	}
 	return false
 }

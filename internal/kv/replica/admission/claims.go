@@ -82,6 +82,11 @@ func (w *lockWaits) isOverdue(lock *locks.Record) bool {
 	return now >= lock.At+max(w.sweeper.patience(), 2*w.life.at(now))
 }
 
+// turnTakes is how long a call may have to wait for the locks that it finds, and for those that are taken before it claims its keys.
+func (w *lockWaits) turnTakes() time.Duration {
+	return w.commits.hold(grace) + 2*w.life.at(w.host.Now())
+}
+
 func (w *lockWaits) isOverdueLock(r *locks.Record) bool {
 	return r.Kind() == locks.Held && w.isOverdue(r)
 }

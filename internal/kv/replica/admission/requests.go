@@ -99,7 +99,7 @@ func (q *Queue) PrefetchProposal(depth int) {
 
 // Elected begins a term in which the replica leads, and a controller decides for it.
 func (q *Queue) Elected(c *controller.Controller) {
-	r := surroundings{q.env, q.host, q.clock, q.raft, q.machine, &q.commits}
+	r := surroundings{q.env, q.host, q.clock, q.raft, q.machine, &q.commits, &q.pace}
 	q.leading = &leadership{
 		Controller: c,
 		scans:      scanFences{surroundings: r, fences: fences{savedFrom: q.host.Now()}},
@@ -210,6 +210,9 @@ func (q *Queue) park(c Call, why string) {
 		limit = cutOffTimeout
 	} else if c.arrived != 0 && q.machine.Data.Closed < q.oldestCurrent(c.Request.Read, c.arrived) && !q.raft.Elector().GivingWay() && q.gate.State() == lifecycle.Live {
 		limit = q.entryTimeout() // it waits for an entry, as a write does, and a retry would need another
+	}
+	if c.waiting != nil && q.leading != nil && limit >= parkTimeout {
+		limit = max(limit, q.leading.waits.turnTakes()) // or its claim would lapse before its turn came
 	}
 	switch {
 	case q.clock.Due(c.since + limit):
@@ -357,6 +360,7 @@ type surroundings struct {
 	raft    Group
 	machine *apply.Machine
 	commits *commitTime
+	pace    *commitPace
 }
 
 // doubted reports whether the replica's data is wrong, or may be.

@@ -17,10 +17,15 @@ const (
 // A rival is a session that has found an extent busy. Once it asks again, and until it has had its turn, or has stopped asking, none that came later gets that.
 type rival struct {
 	steps.Lock
-	nonce uint64
-	until time.Duration
+	nonce          uint64
+	askedAt, until time.Duration
 	// waits is set once it has asked again. It may only have been waiting for another key.
 	waits bool
+}
+
+// isFor reports whether a Lock is the one that has this place. A session that gets a key has not had its turn with a span around it.
+func (r *rival) isFor(s *seampb.Session, l steps.Lock) bool {
+	return r.nonce == s.Nonce && r.IsSpan() == l.IsSpan() && r.Meets(l.Extent)
 }
 
 // keepsOut reports whether one of a list's locks must wait for the rival's turn. A credit that could share the key with it need not.
@@ -48,29 +53,31 @@ func (all *rivals) expire(now time.Duration) rivals {
 	return *all
 }
 
-// note takes the answer to a step's locks. A session that found one busy is to ask again by soon.
-// One that queues must outlast a round of its own, and of every holder of an add lock.
-func (all *rivals) note(step *seampb.SessionStep, reply *seampb.StepReply, soon time.Duration) {
+// note takes the answer to a step's locks. A session that found one busy is to ask again soon.
+// One that queues must outlast a round of its own, however slow those are, and of every holder of an add lock.
+func (all *rivals) note(step *seampb.SessionStep, reply *seampb.StepReply, now, soon time.Duration) {
 	rest := step.Locks
 	for g := range steps.Grants(reply.Grants) {
 		var asked steps.Lock
 		asked, rest = steps.FirstLock(rest)
-		until, queues := soon, asked.Flags&steps.Queues != 0
-		switch asked.Flags & (steps.Queues | steps.Yields) {
-		case steps.Queues:
+		manner := asked.Flags & (steps.Queues | steps.Yields)
+		waits := g.Status == steps.Busy && manner != steps.Yields
+		i := slices.IndexFunc(*all, func(r rival) bool { return r.isFor(step.Session, asked) })
+		until := now + soon
+		if manner == steps.Queues && i >= 0 {
+			until += min(max(2*(now-(*all)[i].askedAt), usualPatience), overduePatience)
+		} else if manner == steps.Queues {
 			until += usualPatience
-		case steps.Yields:
-			continue
 		}
-		switch i := slices.IndexFunc(*all, func(r rival) bool { return r.nonce == step.Session.Nonce && r.Meets(asked.Extent) }); {
-		case i >= 0 && g.Status == steps.Busy: // it keeps its place
+		switch {
+		case i >= 0 && waits: // it keeps its place
 			r := &(*all)[i]
-			r.until, r.waits, r.Flags, r.Escrow = until, true, asked.Flags, asked.Escrow
+			r.askedAt, r.until, r.waits, r.Flags, r.Escrow = now, until, true, asked.Flags, asked.Escrow
 		case i >= 0:
 			*all = slices.Delete(*all, i, i+1)
-		case g.Status == steps.Busy && len(*all) < maxRivals:
+		case waits && len(*all) < maxRivals:
 			asked.Key, asked.End = slices.Clone(asked.Key), slices.Clone(asked.End)
-			*all = append(*all, rival{asked, step.Session.Nonce, until, queues})
+			*all = append(*all, rival{asked, step.Session.Nonce, now, until, asked.Flags&steps.Queues != 0})
 		}
 	}
 }

@@ -14,7 +14,7 @@ func TestTurnOfOneThatSoonGivesUpEndsWithItsAsking(t *testing.T) {
 	for flags, lasts := range map[steps.Flags]bool{steps.Queues: true, steps.Queues | steps.Yields: false} {
 		var all rivals
 		step := &seampb.SessionStep{Session: &seampb.Session{Nonce: 1}, Locks: steps.AppendLock(nil, steps.Lock{Extent: steps.Extent{Key: []byte("fee")}, Flags: flags})}
-		all.note(step, &seampb.StepReply{Grants: steps.AppendGrant(nil, &steps.Grant{Status: steps.Busy})}, soon)
+		all.note(step, &seampb.StepReply{Grants: steps.AppendGrant(nil, &steps.Grant{Status: steps.Busy})}, 0, soon)
 		before := all.expire(soon / 2)[0].waits
 		if after := all.expire(2 * soon); !before || after[0].waits != lasts {
 			t.Errorf("with the flags %b it had a turn at first: %v, and later: %v", flags, before, after[0].waits)

@@ -142,7 +142,7 @@ func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
 		q.env.Counters.Transactions.Add(uint64(w.Step.Transactions))
 	}
 	if len(w.Step.Locks) > 0 && q.leading != nil {
-		q.leading.rivals.note(w.Step, response.Step, q.host.Now()+2*q.commits.hold(grace))
+		q.leading.rivals.note(w.Step, response.Step, q.host.Now(), 2*q.commits.hold(grace))
 	}
 	if w.Step.Unlocks() && q.leading != nil {
 		q.leading.waits.noteUnlock(w.Step.Parts)

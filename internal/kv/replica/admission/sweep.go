@@ -15,6 +15,8 @@ import (
 const (
 	// usualPatience is how long a lock is left to its coordinator, and then how long that has to answer a reminder.
 	usualPatience = 150 * time.Millisecond
+	// A lock is held for about tripsPerLock round trips.
+	tripsPerLock = 4
 	// idlePatience is the same for a session at its home, for which nobody waits.
 	idlePatience = 3 * time.Second
 	// askAgain is how long a recovery is given before it is asked for again.
@@ -78,7 +80,13 @@ func (q *Queue) SweepLocks() {
 }
 
 // patience is never less than an entry takes in this range, since a coordinator waits for others like it.
-func (s *sweeper) patience() time.Duration { return max(usualPatience, s.entryTakes) }
+func (s *sweeper) patience() time.Duration { return max(s.usual(), s.entryTakes) }
+
+// usual is longer over long links, where each step and each reminder takes a round trip.
+func (s *sweeper) usual() time.Duration {
+	trip := min(s.pace.took[0], s.pace.took[1]) - s.entryTakes
+	return min(max(usualPatience, tripsPerLock*trip), overduePatience)
+}
 
 // watch makes sure that the next sweep will come in time.
 func (s *sweeper) watch() {
@@ -129,7 +137,7 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 			s.behind = s.behind || s.clock.Due(r.At+alive+s.patience())
 			continue
 		}
-		ok, times := due(r, alive+usualPatience, s.patience()+askAgain) // a live coordinator answers without a disk
+		ok, times := due(r, alive+s.usual(), s.patience()+askAgain) // a live coordinator answers without a disk
 		kept := s.asked[r].kept
 		if times > windowAsks {
 			s.stranded++
