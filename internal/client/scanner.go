@@ -59,6 +59,7 @@ func (s scanner) Ask(reads ...*seampb.Read) (responses []*seampb.Response, first
 
 func (s scanner) Walk(plan scan.Walk) error {
 	w := walk{c: s.c, reverse: plan.Reverse, width: plan.Width, bytes: plan.Bytes, relayed: plan.Relay && s.target.addr == "", take: plan.Take}
+	w.eager = plan.Relay && !plan.Reverse // which only counts and timestamps are
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
 		read := plan.Read(piece)
 		if w.relayed {

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -21,6 +22,8 @@ const (
 	walkRoutesWait = 250 * time.Millisecond
 	// askBytes is about what a request in flight takes, with its goroutine.
 	askBytes = 8 << 10
+	// An eager walk asks for so many pieces of a range that has split ahead of their turn, and for maxWidth in all.
+	eagerPieces = 8
 )
 
 // A walk covers a span with requests, several at a time, and takes the
@@ -41,6 +44,9 @@ type walk struct {
 	relayed bool
 	// trusting keeps it from checking its routes, until one turns out to be wrong.
 	trusting bool
+	// eager is for requests that change nothing, and have small responses. early counts those that it has made ahead of their turn.
+	eager bool
+	early atomic.Int32
 	// pace, if set, comes before each piece is asked for, and may wait.
 	pace func()
 	// ask runs on goroutines of its own, which may briefly outlive the walk.
@@ -59,6 +65,9 @@ type reply struct {
 	err   error
 	// charged is what it takes of the caller's account, if it was asked for ahead of its turn.
 	charged int64
+	// next are the replies for the first of what the response left out, and rest is what follows those, if anything.
+	next []*reply
+	rest []keys.Span
 }
 
 // await returns once the response has come, and leaves it to be charged by whoever takes it.
@@ -103,7 +112,7 @@ func (w *walk) run(ctx context.Context, spans ...keys.Span) error {
 					account.Release(r.charged - size)
 					r.charged = size
 				}
-				close(r.ready)
+				w.complete(ctx, r)
 			}
 			if queue = append(queue, r); len(queue) == 1 && (cut.done || w.width == 1) {
 				ask()
@@ -116,15 +125,63 @@ func (w *walk) run(ctx context.Context, spans ...keys.Span) error {
 		}
 		r := queue[0]
 		queue[0], queue = nil, queue[1:]
-		if r.await(account); r.err != nil {
-			return r.err
-		}
-		if err := w.finishPiece(ctx, r.piece, r.resp); err != nil {
+		r.await(account)
+		if err := w.finish(ctx, r); err != nil {
 			return err
 		}
 		w.width = max(w.width, min(w.width+1, maxWidth))
 	}
 	return nil
+}
+
+// complete makes a reply ready. If its range has split, an eager walk first asks for the other parts.
+// In their turn, each split would add a look-up and a request to the time of the whole walk.
+func (w *walk) complete(ctx context.Context, r *reply) {
+	defer close(r.ready)
+	if !w.eager || r.err != nil || r.resp.More {
+		return
+	}
+	left, more, _ := scan.Remainder(r.piece, r.resp) // finishPiece meets any error
+	if !more {
+		return
+	}
+	w.c.finder.checkRoutes(ctx, left, walkRoutes, false)
+	cut, account := cutter{c: w.c, rest: left}, w.c.accountOf(ctx)
+	for !cut.done && len(r.next) < eagerPieces && w.early.Load() < maxWidth && (account == nil || account.TakeSpare(askBytes)) {
+		next := &reply{piece: cut.next(ctx), ready: make(chan struct{})}
+		r.next = append(r.next, next)
+		w.early.Add(1)
+		go func() {
+			if next.resp, next.err = w.ask(ctx, next.piece); account != nil {
+				account.Release(askBytes)
+			}
+			w.complete(ctx, next)
+		}()
+	}
+	if !cut.done {
+		r.rest = []keys.Span{cut.rest}
+	}
+}
+
+// finish takes a reply that is ready, and whatever must follow it.
+func (w *walk) finish(ctx context.Context, r *reply) error {
+	if r.err != nil {
+		return r.err
+	} else if r.next == nil && r.rest == nil {
+		return w.finishPiece(ctx, r.piece, r.resp)
+	}
+	w.ended = !w.take(r.piece, r.resp)
+	for _, next := range r.next {
+		if w.ended {
+			return nil
+		}
+		<-next.ready
+		w.early.Add(-1)
+		if err := w.finish(ctx, next); err != nil {
+			return err
+		}
+	}
+	return w.run(ctx, r.rest...)
 }
 
 // finishPiece takes the first response for a piece, and whatever must follow it.

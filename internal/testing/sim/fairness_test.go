@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -175,5 +176,37 @@ func TestNobodyStarves(t *testing.T) {
 				t.Errorf("%d tellers, %v apart, with %q: %v, and %d starved: %q", len(m.tellers), link, streams, m.Err(), len(m.starved), m.starved[:min(len(m.starved), 3)])
 			}
 		})
+	}
+}
+
+// A computed key is in a Commit three times, so one that is within every other limit can be too large for any range.
+func TestCommitThatNoRangeWouldTakeIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "z")
+	defer c.Close()
+	c.LearnRoutes()
+	co, counter := c.NewCoordinator("X"), []byte("z")
+	wide := func(delta string, total bool) *seampb.Step {
+		return &seampb.Step{Kind: seampb.Step_ADD, Key: counter, Wide: &seampb.Wide{Delta: delta}, WantValue: total}
+	}
+	large := &seampb.Txn{RequestId: []byte("z/id"), Then: []*seampb.Step{wide("-170141183460469231731687303715884105728", true)}}
+	for i := range 2 {
+		read := &seampb.Step{Kind: seampb.Step_PUT, Key: fmt.Append(nil, "z/read", i), Value: make([]byte, 1<<20-1000)}
+		co.TransactUnjudged(&seampb.Txn{Then: []*seampb.Step{read}}, time.Minute, nil).Wait()
+		large.Then = append(large.Then, &seampb.Step{Key: read.Key, WantValue: true},
+			&seampb.Step{Kind: seampb.Step_PUT, Key: fmt.Append(nil, "z/write", i), Value: make([]byte, 900_000)})
+	}
+	for i := range 255 {
+		line := &seampb.Step{Kind: seampb.Step_PUT, Key: fmt.Appendf(nil, "z/%03d/%04070d", i, 0)}
+		line.Placeholders = append([]*seampb.Placeholder{{Kind: seampb.Placeholder_SEQUENCE, Key: counter, Offset: uint32(len(line.Key)), InKey: true}},
+			slices.Repeat([]*seampb.Placeholder{{Kind: seampb.Placeholder_BALANCE, Key: counter}}, 127)...)
+		large.Then = append(large.Then, line)
+	}
+	if e := co.TransactUnjudged(large, 15*time.Second, nil).Wait().Error; e.GetCode() != seampb.Error_INVALID_ARGUMENT || !strings.Contains(e.Message, "together") {
+		t.Errorf("it got %v", e)
+	}
+	next := co.TransactUnjudged(&seampb.Txn{Then: []*seampb.Step{wide("1", true)}}, time.Second, nil)
+	if r := next.Wait(); r.Error != nil || next.Result.Branch.Steps[0].WideTotal != "1" || co.Stats().LostSessions > 0 || c.Err() != nil {
+		t.Errorf("the next got %v and %v, after %d sessions were lost: %v", r, next.Result, co.Stats().LostSessions, c.Err())
 	}
 }

@@ -29,6 +29,8 @@ type batch struct {
 	room []byte
 	// owed counts its parts that have not applied. The home keeps it until there are none.
 	owed int
+	// wasInDoubt is what its last transaction's doubt was before it ran.
+	wasInDoubt bool
 }
 
 // runBatch runs every transaction that has all its locks, oldest first. It reports whether it has sent a Commit.
@@ -52,6 +54,9 @@ func (s *session) runBatch() bool {
 	}
 	if len(b.run) == 0 {
 		return false
+	} else if b.isTooLarge() {
+		s.abandon(b)
+		return false
 	}
 	step := s.nextCommit()
 	b.number, step.Parts, step.Transactions = step.Batch, s.seal(b), uint32(len(b.run))
@@ -59,6 +64,32 @@ func (s *session) runBatch() bool {
 	s.commit(b, step)
 	s.countActive()
 	return true
+}
+
+// isTooLarge reports whether no range would take the batch's Commit. It then has one transaction.
+func (b *batch) isTooLarge() bool {
+	if b.bytes <= batchBytes {
+		return false
+	}
+	const partBytes = 32 // its lengths and timestamps
+	size := 0
+	for _, l := range b.used {
+		l.flush()
+		size += partBytes + len(l.Key) + len(l.End) + len(l.changes)
+	}
+	return size > mostBatchBytes
+}
+
+// abandon refuses the transaction of such a batch, and releases its locks with none of its writes.
+func (s *session) abandon(b *batch) {
+	for _, l := range b.used {
+		s.disband(l.owner)
+		s.giveUp(l)
+		l.waiting, l.forecast.known = nil, 0
+	}
+	t := b.run[0]
+	t.owed, t.doubt = 0, b.wasInDoubt
+	t.fail(errTooLarge)
 }
 
 // seal turns each lock that a batch has used into its part, and returns them all.
@@ -166,12 +197,10 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	if t.run.LacksKey() {
 		return s.guessAgain(t)
 	}
-	if t.hasSpans && t.ownBytes() > mostBatchBytes {
-		if t.party.shared { // the others have cut its spans finer
-			return s.goAlone(t)
-		}
-		return t.fail(errTooLarge)
+	if t.hasSpans && t.party.shared && t.ownBytes() > mostBatchBytes { // the others have cut its spans finer
+		return s.goAlone(t)
 	}
+	b.wasInDoubt = t.doubt
 	ts := t.stamp(s.timestamp(t, goesAhead))
 	if !goesAhead && !t.plan.Timed() && t.hasAddLock() {
 		s.tickets.asked.unshared++

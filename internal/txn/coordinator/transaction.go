@@ -160,7 +160,7 @@ var (
 	errCrowded   = &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "too many transactions are waiting"}
 	errFull      = &seampb.Error{Code: seampb.Error_OVERLOADED, Message: "the disk is full, or the range has too much to do"}
 	errNamesFull = &seampb.Error{Code: seampb.Error_REFUSED, Message: seampb.WhyNamesFull}
-	errTooLarge  = &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: "the transaction's values and spans are together too large"}
+	errTooLarge  = &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: "the transaction's keys, values and reads are together too large"}
 	errReused    = &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: "the request ID was already used for a different transaction", Reused: true}
 	errLostLeg   = &seampb.Error{Code: seampb.Error_FORGOTTEN, Message: "the transaction was decided before a salvage, which may have lost some of its writes (see seam doubt)"}
 	errLostPart  = &seampb.Error{Code: seampb.Error_UNKNOWN_OUTCOME, Message: "it was decided, but a range has lost its part (see seam doubt)"}

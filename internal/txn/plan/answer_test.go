@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -52,6 +54,32 @@ func TestScansThatDoNotRunGatherNoItems(t *testing.T) {
 		r.Decide()
 		if made := testing.AllocsPerRun(3, func() { p.Result(&r.Outcome, false) }); made > 100 {
 			t.Errorf("%s: the answer took %v allocations", name, made)
+		}
+	}
+}
+
+func TestReadsThatNeedNotBeWholeHaveNoLimit(t *testing.T) {
+	for size, keys := range map[int]int{16: MaxKeys, 4000: 600} {
+		txn, held := new(seampb.Txn), cell.Cell{Value: bytes.Repeat([]byte("1"), size), Version: 1, Modified: 1 << 60, Created: 1 << 60}
+		for i := range keys {
+			txn.Then = append(txn.Then, &seampb.Step{Kind: map[bool]seampb.Step_Kind{true: seampb.Step_ADD}[size == 16], Key: fmt.Append(nil, i), WantValue: true})
+		}
+		var p Plan
+		var r Run
+		if err := p.Make(txn); err != nil {
+			t.Fatal(err)
+		}
+		r.Begin(&p)
+		for i := range p.Legs {
+			r.See(i, p.Legs[i].Key, &held)
+		}
+		if !r.Decide() || r.Outcome.SizeVT() > seampb.MaxSeen {
+			t.Fatalf("%d values of %d bytes: %v, in %d bytes", keys, size, r.Outcome.Declined(), r.Outcome.SizeVT())
+		}
+		for _, got := range p.Result(&r.Outcome, false).Branch.Steps {
+			if got.ValueOmitted == (len(got.Before.Value) == size) || got.ValueOmitted && size <= counterBytes {
+				t.Fatalf("a value of %d bytes came as %v", size, got)
+			}
 		}
 	}
 }

@@ -337,7 +337,7 @@ func (p *Plan) reportOf(s *seampb.Step) report {
 	switch {
 	case s.Kind == seampb.Step_FAIL, s.Kind == seampb.Step_ADD && !s.WantValue:
 		return reportNothing
-	case s.WantValue && (len(p.Txn.RequestId) > 0 && !p.Txn.Generated || p.Txn.Whole):
+	case s.WantValue && p.readsWhole():
 		return reportWhole
 	case s.End != nil:
 		return reportNothing
@@ -346,6 +346,9 @@ func (p *Plan) reportOf(s *seampb.Step) report {
 	}
 	return reportMetadata
 }
+
+// readsWhole reports whether all that it reads must come with its result, since its caller cannot fetch it from the history.
+func (p *Plan) readsWhole() bool { return len(p.Txn.RequestId) > 0 && !p.Txn.Generated || p.Txn.Whole }
 
 // name returns the leg of a key or a span, or noLeg if that is an empty span.
 func (p *Plan) name(key, end []byte, numbers []*seampb.Placeholder) (int, error) {

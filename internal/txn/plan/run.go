@@ -13,7 +13,8 @@ import (
 // the checks. [Run.Decide] follows them to a branch, and finds any step that cannot be done. [Run.Change] gives the writes.
 
 // maxReportedValue is the largest value that comes with a result, unless that must be whole.
-const maxReportedValue = 4 << 10
+// Once it has maxReported bytes, only counters do, which have up to counterBytes.
+const maxReportedValue, maxReported, counterBytes = 4 << 10, 1 << 20, 40
 
 // A Run is one try at running a plan. It must not be copied.
 type Run struct {
@@ -108,7 +109,7 @@ func (r *Run) See(leg int, key []byte, c *cell.Cell) {
 	switch {
 	case l.IsSpan():
 		seen.Item.Key, seen.Item.Value = key, c.Value
-	case l.report == reportValue && len(c.Value) > maxReportedValue:
+	case l.report == reportValue && (len(c.Value) > maxReportedValue || len(c.Value) > counterBytes && r.seen > maxReported):
 		seen.ValueOmitted, seen.Counter = true, found.counter.Total
 	case l.report != reportMetadata:
 		seen.Item.Value = c.Value
@@ -121,7 +122,7 @@ func (r *Run) See(leg int, key []byte, c *cell.Cell) {
 // count takes bytes that the transaction has read, and that its batch will carry. Too many decline it.
 func (r *Run) count(seen, touched int) {
 	r.seen, r.touched = r.seen+seen, r.touched+touched
-	if r.Outcome.SawTooMuch || max(r.seen, r.touched) > seampb.MaxSeen {
+	if r.Outcome.SawTooMuch || r.touched > seampb.MaxSeen || r.seen > seampb.MaxSeen && r.plan.readsWhole() {
 		r.seeTooMuch()
 	}
 }

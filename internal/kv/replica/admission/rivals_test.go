@@ -37,3 +37,24 @@ func TestOneThatWaitsToAddKeepsOutOnlyThoseWhoCouldNotShare(t *testing.T) {
 		}
 	}
 }
+
+func TestSpanKeepsItsPlaceThoughItsSessionGetsAKeyInIt(t *testing.T) {
+	var all rivals
+	answer := func(now time.Duration, e steps.Extent, flags steps.Flags, status steps.Status) {
+		step := &seampb.SessionStep{Session: &seampb.Session{Nonce: 1}, Locks: steps.AppendLock(nil, steps.Lock{Extent: e, Flags: flags})}
+		all.note(step, &seampb.StepReply{Grants: steps.AppendGrant(nil, &steps.Grant{Status: status})}, now, time.Millisecond)
+	}
+	const round = 300 * time.Millisecond
+	span := steps.Extent{Key: []byte("f/"), End: []byte("f0")}
+	answer(0, span, steps.Queues, steps.Busy)
+	answer(0, steps.Extent{Key: []byte("f/1")}, steps.Queues, steps.Granted)
+	if len(all) != 1 {
+		t.Fatalf("the line is %v", all)
+	}
+	if answer(round, span, steps.Queues, steps.Busy); !all.expire(2 * round)[0].waits {
+		t.Error("its place does not outlast one of its rounds")
+	}
+	if answer(2*round, span, steps.Yields, steps.Busy); len(all) != 0 {
+		t.Error("it has a place though it no longer queues")
+	}
+}
