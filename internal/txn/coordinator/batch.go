@@ -83,8 +83,9 @@ func (b *batch) isTooLarge() bool {
 // abandon refuses the transaction of such a batch, and releases its locks with none of its writes.
 func (s *session) abandon(b *batch) {
 	for _, l := range b.used {
-		s.disband(l.owner)
+		owner := l.owner
 		s.giveUp(l)
+		s.disband(owner)
 		l.waiting, l.forecast.known = nil, 0
 	}
 	t := b.run[0]
