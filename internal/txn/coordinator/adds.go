@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
 
@@ -154,6 +155,8 @@ func (s *session) runShort(b *batch, t *Transaction) bool {
 // add counts a quiet leg that goes ahead.
 func (u *use) add() {
 	l := u.slot
+	invariant.Check(u.wants&sole == 0, "a leg that needs a key to itself runs under an add lock (R60)")
+	invariant.Check(u.fits(), "an add takes more than its lock allows, or has a higher floor (R61)")
 	l.net, l.delta, l.unwritten = l.net+u.adding.Net, l.delta+u.adding.Net, l.unwritten+1
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/txn/cell"
 	"github.com/seamkv/seam/internal/txn/steps"
@@ -206,6 +207,10 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	if !goesAhead && !t.plan.Timed() && t.hasAddLock() {
 		s.tickets.asked.unshared++
 	}
+	if invariant.Thorough && t.hasAddLock() {
+		k := s.tickets.ticket()
+		invariant.Check(s.lacking(t) == nil && k.From <= ts && ts <= k.Through, "an add is dated outside its sequencer's ticket (R71)")
+	}
 	s.latest, t.trail.ran, t.trail.session = max(s.latest, ts), s.now, s.id
 	t.run.Outcome.Timestamp, t.ranAt, t.owed = ts, ts, 1
 	t.doubt = t.doubt || t.plan.Name >= 0 || t.plan.Writes()
@@ -341,6 +346,7 @@ func (b *batch) use(l *slot, ts int64, shared bool) {
 // flush makes a version of the writes at the slot's last timestamp.
 func (l *slot) flush() {
 	if l.unwritten > 0 && l.adds {
+		invariant.Check(l.last > l.grant, "an add is dated at or before its lock's grant (R62)")
 		l.changes = steps.AppendChange(l.changes, steps.Change{Kind: steps.Add, Timestamp: l.last, Delta: l.delta, Writes: l.unwritten})
 		l.unwritten, l.delta = 0, 0
 	} else if l.unwritten > 0 {

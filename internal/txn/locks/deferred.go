@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/invariant"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/txn/steps"
 )
@@ -115,10 +116,23 @@ func (t *Table) Defer(folds []Fold, more []steps.DeferredAdd, at time.Duration) 
 		return true
 	})
 	slices.SortFunc(more, inOrder)
+	if invariant.Thorough {
+		checkDeferred(more, folds)
+	}
 	for adds := range slices.Chunk(more, addsPerRecord) {
 		t = t.With(newDeferred(adds, at))
 	}
 	return t
+}
+
+// checkDeferred takes the adds that are to stay, and the folds, both in order.
+func checkDeferred(adds []steps.DeferredAdd, folds []Fold) {
+	for i, a := range adds {
+		invariant.Check(i == 0 || inOrder(adds[i-1], a) < 0, "an add is deferred twice (R62)")
+		invariant.Check(a.Timestamp > a.Grant, "a deferred add is dated at or before its lock's grant (R62)")
+		at, folded := slices.BinarySearchFunc(folds, a.Key, func(f Fold, key []byte) int { return bytes.Compare(f.Key, key) })
+		invariant.Check(!folded || a.Timestamp > folds[at].Through, "an add stays deferred beneath its key's versions (R62)")
+	}
 }
 
 func (r *Record) appendUnfolded(to []steps.DeferredAdd, folds []Fold) []steps.DeferredAdd {
