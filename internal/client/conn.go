@@ -280,11 +280,12 @@ func (cn *conn) read() error {
 		if err != nil {
 			return err
 		}
+		now := cn.n.c.clock.mono()
 		cn.mu.Lock()
 		for i := range in.answers {
 			a := &in.answers[i]
 			a.meet(cn.pending.take(a.tag))
-			cn.windows.of(a.tag).answered(a.tag, a.failure(), cn.watch.roundTrip)
+			cn.windows.of(a.tag).answered(a.tag, a.failure(), cn.watch.roundTrip, a.transactionTook(now))
 			cn.timeAnswer(a.tag)
 		}
 		cn.heard(in)

@@ -128,7 +128,7 @@ func TestTransactionsWaitUnsentOnceTheirNodeRefusesSome(t *testing.T) {
 		t.Fatalf("at first there is room for %d", ws.room(txnKind))
 	}
 	for range 2 {
-		ws.answered(txnKind, errHeld, 0)
+		ws.answered(txnKind, errHeld, 0, 0)
 	}
 	if ws.room(txnKind) != minWindow {
 		t.Errorf("after refusals there is room for %d", ws.room(txnKind))
@@ -156,5 +156,28 @@ func TestTransactionsWaitUnsentOnceTheirNodeRefusesSome(t *testing.T) {
 	w.held = []*call{oldest, newest}
 	if busy.unfitUntil.Store(int64(time.Hour)); len(ws.age(2*time.Minute, 0)) != 2 {
 		t.Error("some still wait for a node that cannot coordinate")
+	}
+}
+
+// Over long links a transaction takes a second, however idle its coordinator is.
+func TestNarrowWindowHoldsWhatSlowTransactionsNeed(t *testing.T) {
+	const capacity, tick, ticksEach = 4000, 50 * time.Millisecond, 20
+	var ws windows
+	w, sent, served := &ws[txnKind], make([]int, ticksEach), 0
+	for i := range 10 * ticksEach {
+		ws.answered(txnKind, errHeld, 0, 0)
+		w.owed++
+		for range sent[i] {
+			ws.answered(txnKind, nil, 0, ticksEach*tick)
+		}
+		if i >= 9*ticksEach {
+			served += sent[i]
+		}
+		ws.age(time.Duration(i)*tick, tick)
+		more := min(max(ws.room(txnKind), 0), capacity/ticksEach)
+		sent, w.owed = append(sent, more), w.owed+more
+	}
+	if served < capacity*9/10 || ws.room(txnKind)+w.owed > 2*capacity {
+		t.Errorf("in the tenth second %d were served, with a window of %d", served, ws.room(txnKind)+w.owed)
 	}
 }

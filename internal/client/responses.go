@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -177,6 +178,14 @@ func (a *answer) meet(k *call) {
 	if a.k = k; k != nil {
 		prefetch.Between(&k.mu, &k.astray)
 	}
+}
+
+// transactionTook returns 0 for any other answer.
+func (a *answer) transactionTook(now time.Duration) time.Duration {
+	if a.k == nil || a.full.GetResult() == nil {
+		return 0
+	}
+	return now - a.k.sent
 }
 
 // together reports whether the answer is plain, and for an Op whose caller is not blocked, and so cannot abandon it.

@@ -18,7 +18,7 @@ func TestQuickReadsLeaveHeldWritesTheirShare(t *testing.T) {
 				owed = 4000 / readsPerRound
 			}
 			for range owed {
-				ws.answered(kind, nil, 0)
+				ws.answered(kind, nil, 0, 0)
 				answers[kind]++
 			}
 		}

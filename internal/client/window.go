@@ -23,6 +23,8 @@ const (
 	// Its rate is taken over rateMemory. A busy node answers in bursts, and a window
 	// that opened by a whole burst would make each larger than the last.
 	rateMemory = time.Second
+	// Transactions may also be owed for their service time, up to longestService. Its estimate rises over serviceMemory.
+	longestService, serviceMemory = 3 * time.Second, 10 * time.Second
 	// maxHold is how long a call is held back before it is refused for overload, if it has anything to gain by that.
 	maxHold = time.Second
 	// Transactions that are held go oldest first, if the node will have served them all within servedInTurn.
@@ -81,8 +83,26 @@ type window struct {
 	served float64
 	// refused counts the refusals for overload, and decays likewise.
 	refused float64
+	service serviceTime
 	held    []*call
 	reviews reviews
+}
+
+// serviceTime is how long transactions take when they do not queue. That is many round trips, and so may be far more than queueTime.
+type serviceTime struct{ lately, least time.Duration }
+
+func (s *serviceTime) note(took time.Duration) {
+	const smoothing = 64
+	if took = min(took, longestService); s.least == 0 {
+		s.lately, s.least = took, took
+	}
+	s.lately += (took - s.lately) / smoothing
+	s.least = min(s.least, s.lately)
+}
+
+// age follows links that have become longer.
+func (s *serviceTime) age(passed time.Duration) {
+	s.least += time.Duration(float64(s.lately-s.least) * min(float64(passed)/float64(serviceMemory), 1))
 }
 
 // letGo has the calls that are held try again. They were never sent, so none is in doubt.
@@ -117,9 +137,9 @@ func (ws *windows) yielding() int {
 	return leastYielding
 }
 
-// answered takes the tag and the error of a response. A refusal for overload is quick, but is no reason to
+// answered takes the tag and the error of a response, and how long that took if it is a transaction's. A refusal for overload is quick, but is no reason to
 // send more.
-func (ws *windows) answered(tag uint64, failure *seampb.Error, roundTrip time.Duration) {
+func (ws *windows) answered(tag uint64, failure *seampb.Error, roundTrip, took time.Duration) {
 	kind, worth := tag%(1<<shareShift)%kinds, 2*roundTrip
 	w := &ws[kind]
 	if w.owed = max(w.owed-1, 0); failure.GetCode() == seampb.Error_OVERLOADED {
@@ -130,6 +150,10 @@ func (ws *windows) answered(tag uint64, failure *seampb.Error, roundTrip time.Du
 		worth += queueTime
 	}
 	w.earned += min(float64(worth)/float64(rateMemory), 1)
+	if took > 0 && failure == nil {
+		w.service.note(took)
+		w.earned += float64(w.service.least) / float64(rateMemory)
+	}
 }
 
 // release returns the calls that there is now room for, to be attempted again.
@@ -160,6 +184,9 @@ func (ws *windows) age(now, passed time.Duration) (refused []*call) {
 	for i := range ws {
 		w := &ws[i]
 		w.earned, w.served, w.refused = w.earned*decay, w.served*decay, w.refused*decay
+		if w.refused < 1 {
+			w.service.age(passed)
+		}
 		for len(w.held) > 0 && w.held[0].heldTooLong(now) {
 			refused, w.held[0], w.held = append(refused, w.held[0]), nil, w.held[1:]
 		}

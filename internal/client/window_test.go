@@ -16,7 +16,7 @@ func (ws *windows) burst(kind uint64, pause time.Duration, refusal *seampb.Error
 	ws[kind].owed += sent
 	ws.age(0, pause)
 	for range sent {
-		ws.answered(kind, refusal, 0)
+		ws.answered(kind, refusal, 0, 0)
 	}
 	return sent
 }
@@ -48,7 +48,7 @@ func TestReadsEarnNothingWhileWritesAreHeld(t *testing.T) {
 	var ws windows
 	ws[writeKind].held = []*call{{}}
 	for _, kind := range []uint64{writeKind, currentKind, otherKind} {
-		ws.answered(kind, nil, 0)
+		ws.answered(kind, nil, 0, 0)
 		if earned := ws[kind].earned > 0; earned != (kind == writeKind) {
 			t.Errorf("kind %d earned: %t", kind, earned)
 		}

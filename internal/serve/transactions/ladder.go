@@ -106,19 +106,22 @@ func (l *ladder) take(now time.Duration, s sample, from float64, nodes int) {
 		l.step(now, best, -1)
 	case best.batch < from/smallerWhenCalm:
 		l.step(now, best, -1)
-	case l.doubts(l.level-1, now, best):
+	case l.doubts(l.level-1, now, best) && !l.isCatchingUp():
 		here.retry = lastRetry // unless it proves to have been better
 		l.step(now, best, -1)
 	}
 }
 
-// isBehind takes two samples, since a single stall makes a few large batches. So does a backlog, for as long as it is being worked off.
+// isBehind takes two samples, since a single stall makes a few large batches.
 func (l *ladder) isBehind(from float64) bool {
-	if len(l.recent) < 2 {
-		return false
-	}
-	before, last := l.recent[len(l.recent)-2], l.recent[len(l.recent)-1]
-	return min(before.batch, last.batch) >= from && last.latency.Seconds() > catchingUp*before.latency.Seconds()
+	n := len(l.recent)
+	return n >= 2 && min(l.recent[n-2].batch, l.recent[n-1].batch) >= from && !l.isCatchingUp()
+}
+
+// isCatchingUp reports whether a backlog is being worked off, which a trial would only disturb.
+func (l *ladder) isCatchingUp() bool {
+	n := len(l.recent)
+	return n >= 2 && l.recent[n-1].latency.Seconds() <= catchingUp*l.recent[n-2].latency.Seconds()
 }
 
 // losesClearly cuts a trial short, once the new coordinators have had time to get going.
