@@ -11,6 +11,6 @@ One coordinator answered each of those within 0.8 s. Overload makes locks as slo
 
 **The cost.** If a home is lost just after locks were slow, a waiting get can hold up the adds to its key for up to 4 s, once.
 
-**What is left.** Over links of 100 ms each way, scans of such a counter still starve. Even one coordinator loses its sessions there, since a reminder must be answered in 150 ms.
+**What was left.** Over links of 100 ms each way, scans of such a counter still starved, and even one coordinator lost its sessions. [That has been fixed since](bug-far-links-lost-sessions.md).
 
 **The test.** `TestWhatNeedsAKeyAloneGetsATurnAmongSlowAddLocks`.

@@ -1,6 +1,6 @@
 # On crowded cores a count of every range outlasts 2 s, while status sees nothing wrong
 
-Open. It costs time, and no answer was wrong. It is [the failure seen before](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes), now reproduced and traced.
+Half fixed. It costs time, and no answer was wrong. It is [the failure seen before](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes), now reproduced and traced.
 
 ## How it showed
 
@@ -43,9 +43,14 @@ The probe is a snapshot count. It asks every range for a timestamp, and then cou
 Status counts neither. A range that answers slowly is not unavailable, and a wait for a lock [must not count](bug-callers-falsify-status.md), or any client could raise the alert.
 A refusal shows for only a second, and a probe that fails asks each node only once in 2 s. So one node can miss five in a row.
 
-## What would help
+## The fix
 
-Nothing was changed, in the test or the system.
+A count now asks for the rest of a range that has split as soon as the first part answers, and not when its turn comes. `TestCountAsksForTheHalvesOfSplitRangesTogether` shows that.
+The old and the new build played the test side by side, under the race detector, on eight cores of a machine whose load was about 100.
 
-- A walk could ask for the rest of a split piece as soon as its response comes, and not when its turn does. That changes the order and the memory accounting of every operation on a span, and was not tried.
-- Status could name a node whose goroutines wait long for a processor. The check would take that for an admission only if it called ranges unavailable, and they are not.
+| | probes | median | out of time | the test |
+| --- | --- | --- | --- | --- |
+| before | 51 | 0.78 s | 5 | passed |
+| after | 56 | 0.68 s | 2 | passed |
+
+That is one run each. The wait for locks remains, since their transactions may have committed. Status still counts no such wait.

@@ -75,7 +75,8 @@ func (q *Queue) WatchLocks() {
 func (q *Queue) SweepLocks() {
 	if q.raft.Serving() {
 		q.settleFences()
-		q.countRecovering(q.leading.sweeper.sweep(q.recovering))
+		awaited := slices.ContainsFunc(q.parked, func(c Call) bool { return c.waiting != nil })
+		q.countRecovering(q.leading.sweeper.sweep(q.recovering, awaited))
 	}
 }
 
@@ -99,7 +100,8 @@ func (s *sweeper) watch() {
 }
 
 // sweep sets about the recoveries that are due. It is given the range's part of the store's window, and returns its new part.
-func (s *sweeper) sweep(had int64) (recovering int64) {
+// While a call waits for locks, it asks early even where they are held long, since a dead coordinator is then found at once.
+func (s *sweeper) sweep(had int64, awaited bool) (recovering int64) {
 	table, now := s.machine.Data.Locks, s.host.Now()
 	before := s.asked
 	s.stranded = 0
@@ -130,6 +132,10 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 		}
 		return ok, last.times
 	}
+	first := s.usual()
+	if awaited {
+		first = usualPatience
+	}
 	room := recoveryWindow - s.shared.recovering.Load() + had
 	for r := range table.Each(locks.Held) { // the oldest come first
 		alive := min(max(heard[string(r.Session)]-r.At, 0), askAgain) // or slow rounds would have a reminder for every step
@@ -137,7 +143,7 @@ func (s *sweeper) sweep(had int64) (recovering int64) {
 			s.behind = s.behind || s.clock.Due(r.At+alive+s.patience())
 			continue
 		}
-		ok, times := due(r, alive+s.usual(), s.patience()+askAgain) // a live coordinator answers without a disk
+		ok, times := due(r, alive+first, s.patience()+askAgain) // a live coordinator answers without a disk
 		kept := s.asked[r].kept
 		if times > windowAsks {
 			s.stranded++
