@@ -16,8 +16,8 @@ import (
 type clients struct {
 	// patience is added to the time that an attempt or a reminder has. A real client waits for as long as the node answers its pings.
 	patience time.Duration
-	routes *directory.Table
-	nonces uint32
+	routes   *directory.Table
+	nonces   uint32
 	// active counts the calls that are not done.
 	active int
 	// scanners ends the coroutine of each scan, if it still waits.

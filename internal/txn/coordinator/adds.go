@@ -49,7 +49,7 @@ type adding struct {
 
 // addLock is what a lock has, if it is one.
 type addLock struct {
-	adds bool
+	adds    bool
 	allowed steps.Escrow
 	askedIn uint64 // round
 	// net is what the batch has added under it, and delta the part of that which is unwritten.
