@@ -20,12 +20,15 @@ const (
 	mostClaimDoublings = 2
 )
 
+// A referee applies that rule in one session.
+type referee struct{ s *session }
+
 // passOver counts a batch that a transaction misses. If younger ones may be the cause, it soon keeps its keys from them.
-func (s *session) passOver(t *Transaction, overtaken bool) {
+func (r referee) passOver(t *Transaction, overtaken bool) {
 	if overtaken && t.passes >= mostPasses {
 		for l := range t.slots {
-			if t.passes >= mostVitalPasses || !l.isVital(len(s.active)) {
-				l.keptIn = s.passes
+			if t.passes >= mostVitalPasses || !l.isVital(len(r.s.active)) {
+				l.keptIn = r.s.passes
 			}
 		}
 	}
@@ -33,40 +36,40 @@ func (s *session) passOver(t *Transaction, overtaken bool) {
 }
 
 // isTakingTurns reports whether a slot has been busy for no longer than other sessions need for their turns.
-func (s *session) isTakingTurns(busy *slot) bool {
-	return s.now-busy.busySince <= max(s.patience(), 2*s.turn())
+func (r referee) isTakingTurns(busy *slot) bool {
+	return r.s.now-busy.busySince <= max(r.s.patience(), 2*r.s.turn())
 }
 
 // renewLocks follows the refusal of a key, whose holder may be waiting for one of the transaction's others. Newcomers who
 // want those too would keep them for ever. So add locks are asked for anew at once, and later keys once that holder has stalled.
-func (s *session) renewLocks(t *Transaction, busy *slot) {
-	stalled := !t.hasSpans && !s.isTakingTurns(busy)
+func (r referee) renewLocks(t *Transaction, busy *slot) {
+	stalled := !t.hasSpans && !r.isTakingTurns(busy)
 	for l := range t.slots {
-		l.renews = l.renews || l.adds && l.askers > 1 || stalled && l.grant != 0 && busy.Before(l.Key) && l.keptIn != s.passes
+		l.renews = l.renews || l.adds && l.askers > 1 || stalled && l.grant != 0 && busy.Before(l.Key) && l.keptIn != r.s.passes
 	}
 }
 
 // patienceOf grows each time that a transaction runs out of it, so that in the end it outlasts a slow range or session.
-func (s *session) patienceOf(t *Transaction) time.Duration {
+func (r referee) patienceOf(t *Transaction) time.Duration {
 	const mostDoublings = 7
-	return s.patience() << min(t.timeouts, mostDoublings)
+	return r.s.patience() << min(t.timeouts, mostDoublings)
 }
 
 // claimHasStalled reports whether those ahead of a transaction with spans have long got no further.
-func (s *session) claimHasStalled(t *Transaction) bool {
-	return s.now-max(t.since, t.notBefore, t.movedAt) > max(s.patience(), s.turn())<<min(t.timeouts, mostClaimDoublings)
+func (r referee) claimHasStalled(t *Transaction) bool {
+	return r.s.now-max(t.since, t.notBefore, t.movedAt) > max(r.s.patience(), r.s.turn())<<min(t.timeouts, mostClaimDoublings)
 }
 
 // dropClaim lets the younger ones in, for longer each time.
-func (s *session) dropClaim(t *Transaction) {
-	s.pause(t)
-	t.notBefore, t.timeouts = t.notBefore+s.patienceOf(t), t.timeouts+1
+func (r referee) dropClaim(t *Transaction) {
+	r.s.pause(t)
+	t.notBefore, t.timeouts = t.notBefore+r.patienceOf(t), t.timeouts+1
 }
 
 // waitsWithSpans reports whether a transaction may keep its spans, which are only had whole, while another session has one of its locks.
 // That cannot deadlock if it holds nothing later, or if the others yield.
-func (s *session) waitsWithSpans(t *Transaction, busy *slot) bool {
-	if !t.hasSpans || s.outranked {
+func (r referee) waitsWithSpans(t *Transaction, busy *slot) bool {
+	if !t.hasSpans || r.s.outranked {
 		return false
 	}
 	for l := range t.slots {

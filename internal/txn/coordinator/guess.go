@@ -175,7 +175,7 @@ func (t *Transaction) stamp(earliest int64) int64 {
 func (s *session) guessAgain(t *Transaction) bool {
 	t.run.Begin(&t.plan)
 	t.trail.lacked, t.guess.at = 0, 0 // the next grants would be too late for that
-	s.passOver(t, true)
+	s.referee.passOver(t, true)
 	s.Stats.WrongGuesses++
 	return false
 }

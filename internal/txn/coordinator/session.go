@@ -56,6 +56,7 @@ type session struct {
 	drafts []*flight
 
 	tickets ticketDesk
+	referee referee
 
 	rounds
 	guessing
@@ -68,7 +69,7 @@ type session struct {
 func (c *Coordinator) open() {
 	s := &session{Coordinator: c, heard: c.cluster.Heard(), byKey: newIndex(), unknownSpans: map[int64]time.Duration{}, atHome: max(c.now, 1), busyAt: c.now, wakeAt: Never}
 	s.id = &seampb.Session{Home: c.home, Nonce: max(c.cluster.Random(), 1), Coordinator: c.store}
-	c.session, s.tickets.s = s, s
+	c.session, s.tickets.s, s.referee.s = s, s, s
 	s.send(s.id.Home, &seampb.SessionStep{Kind: seampb.SessionStep_OPEN, Session: s.id}, nil, func(resp *seampb.Response) {
 		if e := resp.Error; e != nil {
 			s.lose()

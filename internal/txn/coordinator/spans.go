@@ -115,8 +115,8 @@ func (s *session) takeSpans(members []*Transaction) bool {
 	}
 	if slices.ContainsFunc(s.slots, func(l *slot) bool { return l.wasJustUsed() && t.spans.meets(l.Extent) }) {
 		t.movedAt = s.now
-	} else if s.claimHasStalled(t) {
-		s.dropClaim(t)
+	} else if s.referee.claimHasStalled(t) {
+		s.referee.dropClaim(t)
 	}
 	return false
 }

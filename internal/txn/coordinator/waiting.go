@@ -223,11 +223,11 @@ func (s *session) ready(t *Transaction) bool {
 		}
 	}
 	if busy != nil {
-		s.renewLocks(t, busy)
+		s.referee.renewLocks(t, busy)
 	}
 	switch {
 	case granted && t.narrowed: // it asks for the rest again
-		s.passOver(t, t.refusal == steps.Busy)
+		s.referee.passOver(t, t.refusal == steps.Busy)
 		passes := t.passes
 		t.leave()
 		t.passes = passes
@@ -235,9 +235,9 @@ func (s *session) ready(t *Transaction) bool {
 	case granted:
 		return !kept
 	case busy != nil && fenced == nil && s.awaitsTurn(t, busy):
-	case busy != nil && fenced == nil && s.waitsWithSpans(t, busy):
-		if s.claimHasStalled(t) {
-			s.dropClaim(t)
+	case busy != nil && fenced == nil && s.referee.waitsWithSpans(t, busy):
+		if s.referee.claimHasStalled(t) {
+			s.referee.dropClaim(t)
 		}
 	case busy != nil && t.yieldsFor(busy):
 		s.sendBack(t, busy)
@@ -245,18 +245,18 @@ func (s *session) ready(t *Transaction) bool {
 		t.fail(errOutranked)
 	case fenced != nil:
 		s.narrow(t, fenced, false)
-	case busy != nil && s.now-t.since <= s.patienceOf(t):
+	case busy != nil && s.now-t.since <= s.referee.patienceOf(t):
 		s.narrow(t, busy, true)
 	case busy != nil, late != nil && (holds || t.hasSpans):
 		if s.narrow(t, cmp.Or(busy, late), false) {
 			t.timeouts++
 		}
 	default:
-		s.passOver(t, overtaken && !t.surveying && (!t.narrowed || t.refusal == steps.Busy && late == nil))
+		s.referee.passOver(t, overtaken && !t.surveying && (!t.narrowed || t.refusal == steps.Busy && late == nil))
 		return false
 	}
-	if busy != nil && fenced == nil && late == nil && !t.done && s.isTakingTurns(busy) {
-		s.passOver(t, true)
+	if busy != nil && fenced == nil && late == nil && !t.done && s.referee.isTakingTurns(busy) {
+		s.referee.passOver(t, true)
 	}
 	return false
 }
@@ -264,7 +264,7 @@ func (s *session) ready(t *Transaction) bool {
 // isLate reports whether a transaction has waited long enough for a step. A newcomer does not wait for a range that is overdue.
 func (s *session) isLate(t *Transaction, f *flight) bool {
 	_, overdue := s.overdue[f.to]
-	return overdue && t.timeouts == 0 || s.now-max(f.sent, t.since) > s.patienceOf(t)
+	return overdue && t.timeouts == 0 || s.now-max(f.sent, t.since) > s.referee.patienceOf(t)
 }
 
 // noteRefusal reports whether another session or a fence has a slot that a transaction lacks.
