@@ -204,6 +204,14 @@ groups:
           summary: "{{ $labels.instance }} cannot use its certificate's files as they are, or its revoked.crt is out of date. It uses the last good ones, and may not restart."
           action: Its log says why. Copy the certificate and its key together, and the whole revoked.crt.
 
+      - alert: SeamJoinIncomplete
+        expr: max by (job) (seam_cluster_join_incomplete) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The --join of the node that founded the cluster does not name the later nodes. An old image of its disk could serve alone."
+          action: Run "seam status", which names that node. Add the others to its --join, and restart it.
+
       - alert: SeamNodeSlow
         expr: seam_avoided > 0
         for: 15m

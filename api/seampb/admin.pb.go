@@ -779,9 +779,13 @@ type NodeStatus struct {
 	// About how much of what its replicas store is history.
 	HistoryBytes int64 `protobuf:"varint,141,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	// The slowest feed that it knows of, if that is some seconds behind.
-	LaggingFeed   *Feed `protobuf:"bytes,460,opt,name=lagging_feed,json=laggingFeed,proto3" json:"lagging_feed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LaggingFeed *Feed `protobuf:"bytes,460,opt,name=lagging_feed,json=laggingFeed,proto3" json:"lagging_feed,omitempty"`
+	// Nodes that have the same share a machine, whatever they call it. 0 if that is not known.
+	Kernel uint64 `protobuf:"fixed64,520,opt,name=kernel,proto3" json:"kernel,omitempty"`
+	// It founded the cluster, and its --join does not name the nodes that came later.
+	JoinIncomplete bool `protobuf:"varint,521,opt,name=join_incomplete,json=joinIncomplete,proto3" json:"join_incomplete,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1022,6 +1026,20 @@ func (x *NodeStatus) GetLaggingFeed() *Feed {
 		return x.LaggingFeed
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetKernel() uint64 {
+	if x != nil {
+		return x.Kernel
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetJoinIncomplete() bool {
+	if x != nil {
+		return x.JoinIncomplete
+	}
+	return false
 }
 
 // Slowness is why a node is avoided.
@@ -2250,7 +2268,7 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\aNO_COPY\x10\n" +
 	"\x12\f\n" +
 	"\bIN_DOUBT\x10n\x12\x0e\n" +
-	"\tRESTARTED\x10\xaa\x01\"\xb6\a\n" +
+	"\tRESTARTED\x10\xaa\x01\"\xf9\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
@@ -2288,7 +2306,9 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"writtenOff\x12\"\n" +
 	"\fown_settings\x18\x8c\x01 \x03(\tR\vownSettings\x12$\n" +
 	"\rhistory_bytes\x18\x8d\x01 \x01(\x03R\fhistoryBytes\x121\n" +
-	"\flagging_feed\x18\xcc\x03 \x01(\v2\r.seam.v1.FeedR\vlaggingFeed\"1\n" +
+	"\flagging_feed\x18\xcc\x03 \x01(\v2\r.seam.v1.FeedR\vlaggingFeed\x12\x17\n" +
+	"\x06kernel\x18\x88\x04 \x01(\x06R\x06kernel\x12(\n" +
+	"\x0fjoin_incomplete\x18\x89\x04 \x01(\bR\x0ejoinIncomplete\"1\n" +
 	"\x05State\x12\b\n" +
 	"\x04LIVE\x10\x00\x12\n" +
 	"\n" +

@@ -206,6 +206,8 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.WrittenOff = m.WrittenOff
 	r.HistoryBytes = m.HistoryBytes
 	r.LaggingFeed = m.LaggingFeed.CloneVT()
+	r.Kernel = m.Kernel
+	r.JoinIncomplete = m.JoinIncomplete
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -976,6 +978,12 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if !this.LaggingFeed.EqualVT(that.LaggingFeed) {
+		return false
+	}
+	if this.Kernel != that.Kernel {
+		return false
+	}
+	if this.JoinIncomplete != that.JoinIncomplete {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2009,6 +2017,26 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JoinIncomplete {
+		i--
+		if m.JoinIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Kernel != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Kernel))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.LaggingFeed != nil {
 		size, err := m.LaggingFeed.MarshalToSizedBufferVT(dAtA[:i])
@@ -3700,6 +3728,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.LaggingFeed != nil {
 		l = m.LaggingFeed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Kernel != 0 {
+		n += 10
+	}
+	if m.JoinIncomplete {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6021,6 +6055,36 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kernel", wireType)
+			}
+			m.Kernel = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kernel = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JoinIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10608,6 +10672,36 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kernel", wireType)
+			}
+			m.Kernel = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kernel = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JoinIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

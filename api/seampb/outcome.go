@@ -5,11 +5,11 @@ import (
 	"slices"
 )
 
-// MaxSeen bounds an outcome's sightings, which go into the home's log and into the record of a request ID.
+// MaxSeen bounds the keys and values of an outcome's sightings, which go into the home's log and into the record of a request ID.
 // It has room for the largest value.
 const MaxSeen = 2 << 20
 
-// Weight is what a sighting counts towards MaxSeen.
+// Weight is about what a sighting takes in memory.
 func (s *Sighting) Weight() int {
 	return len(s.GetItem().GetKey()) + len(s.GetItem().GetValue()) + 2*PartBytes
 }

@@ -191,7 +191,7 @@ func (c clusterStatus) node(addr string) listedNode {
 
 func (s shell) check() checkReport {
 	s.Helper()
-	r := decode[checkReport](s, "ok problems", "check")
+	r := decode[checkReport](s, "ok problems", "check", "--strict=false")
 	if !r.OK {
 		s.Errorf("seam check exits 0 with %+v", r)
 	}

@@ -110,7 +110,8 @@ func TestNodesDown(t *testing.T) {
 	}
 
 	s.fails(1, "would have no majority", "node", "drain", c.Node(1).Addr)
-	s.mentions("PARTIAL", "check")
+	s.mentions("PARTIAL", "check", "--strict=false")
+	s.fails(1, "could not see 2 replicas", "check")
 	s.fails(1, "could not see 2 replicas", "check", "--strict")
 
 	c.Node(1).Kill()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -89,13 +90,17 @@ type nodeJSON struct {
 	WrittenOff bool `json:"written_off,omitempty"`
 	// OtherCluster says how a --join list has lately led from this cluster to another, or back.
 	OtherCluster string `json:"other_cluster,omitempty"`
+	// JoinIncomplete is set if it founded the cluster, and its --join does not name the nodes that came later.
+	JoinIncomplete bool `json:"join_incomplete,omitempty"`
+	// SharesMachineWith is an earlier node that runs on its machine under another --machine.
+	SharesMachineWith string `json:"shares_machine_with,omitempty"`
 }
 
 func describeNode(n *seampb.NodeStatus) nodeJSON {
 	return nodeJSON{ID: n.Store, Addr: n.Addr, Live: n.State == seampb.NodeStatus_LIVE, State: admin.State(n), Zone: n.Zone,
 		Machine: n.Machine, HTTP: n.Http, Replicas: n.Replicas, Leaders: n.Leaders, Load: math.Round(n.Load), Waiting: n.Waiting, Doubt: n.Doubt,
 		NewestVersion: n.NewestVersion, Build: n.Build, Kept: n.Kept, KeptBytes: n.KeptBytes, Avoided: n.Slowness.Reason(), Overloaded: n.Overloaded, OtherCluster: n.OtherCluster,
-		WrittenOff: n.WrittenOff}
+		WrittenOff: n.WrittenOff, JoinIncomplete: n.JoinIncomplete}
 }
 
 func describeCluster(r *seampb.StatusResponse) statusJSON {
@@ -109,8 +114,14 @@ func describeCluster(r *seampb.StatusResponse) statusJSON {
 	for _, f := range r.Findings {
 		status.Findings = append(status.Findings, findingJSON{admin.Effect(f), f.Reason, f.Count, f.Ranges})
 	}
+	firstOn := map[uint64]*seampb.NodeStatus{}
 	for _, n := range r.Nodes {
 		node := describeNode(n)
+		if first := firstOn[n.Kernel]; first != nil && first.Machine != n.Machine && !onLoopback(n.Addr) {
+			node.SharesMachineWith = first.Addr
+		} else if first == nil && n.Kernel != 0 {
+			firstOn[n.Kernel] = n
+		}
 		node.OldDisk = slices.ContainsFunc(r.Nodes, func(waiter *seampb.NodeStatus) bool { return slices.Contains(waiter.OldDisks, n.Store) })
 		for _, store := range n.WaitingFor {
 			node.WaitingFor = append(node.WaitingFor, admin.Name(r, store))
@@ -118,6 +129,12 @@ func describeCluster(r *seampb.StatusResponse) statusJSON {
 		status.Nodes = append(status.Nodes, node)
 	}
 	return status
+}
+
+// onLoopback is true of a trial's nodes, which play several machines on purpose.
+func onLoopback(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 func newStatus() *cobra.Command {
@@ -188,6 +205,12 @@ func (c statusJSON) write(w io.Writer) error {
 			fmt.Fprintf(t, "%s is the only voter of some ranges, and keeps them out of service: %s. They may since have moved to nodes that it does not know.\n"+
 				"Start those nodes. If there are none, take them out of its --join list. A copied folder needs \"seam salvage\".\n", n.Addr, n.Doubt)
 		}
+		if n.SharesMachineWith != "" {
+			fmt.Fprintf(t, "%s shares a machine with %s, so one failure can take two replicas of a range. Give them the same --machine.\n", n.Addr, n.SharesMachineWith)
+		}
+		if n.JoinIncomplete {
+			fmt.Fprintf(t, "%s founded the cluster, and an old image of its disk could serve alone. Name the later nodes in its --join, and restart it.\n", n.Addr)
+		}
 		if n.WrittenOff {
 			fmt.Fprintf(t, "A forced removal of %s has not finished. Repeat it, or call it off with \"seam node remove --cancel %d\".\n", n.Addr, n.ID)
 		}
@@ -223,7 +246,7 @@ keys and values at one timestamp, and that no data or staged file lacks an owner
 It reads every replica in full, and is safe under load and while ranges split and
 merge. A range that cannot be read is a failure. Nodes that are down are named and
 left out; if ranges still count on them, the check is only partial ("complete" is
-false in JSON), which is a failure with --strict.`,
+false in JSON), which is a failure unless you give --strict=false.`,
 	}, 0, func(ctx context.Context, s *session, _ []string) error {
 		bar := s.progress("Comparing ranges")
 		options.Progress = bar.update
@@ -238,11 +261,11 @@ false in JSON), which is a failure with --strict.`,
 		case !report.OK:
 			return fmt.Errorf("the check found %s: %s", plural(len(report.Problems), "problem"), report.Problems[0])
 		case strict && !report.Complete:
-			return fmt.Errorf("the check could not see %s", plural(report.Skipped, "replica"))
+			return fmt.Errorf("the check could not see %s; --strict=false accepts that", plural(report.Skipped, "replica"))
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&strict, "strict", false, "fail unless every replica could be compared")
+	cmd.Flags().BoolVar(&strict, "strict", true, "fail unless every replica could be compared")
 	cmd.Flags().DurationVar(&options.StallTimeout, "patience", 15*time.Second, "how long to wait for a range that is changing or a replica that is catching up")
 	return cmd
 }

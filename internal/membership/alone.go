@@ -39,6 +39,22 @@ func (s *Protocol) Unmet(v *View) string {
 	return fmt.Sprintf("no member of its cluster has answered at %s", strings.Join(missing, ", "))
 }
 
+// joinIncomplete reports whether an image of the founder's disk, from when the cluster had one node or two, would pass Unmet.
+// An address that no member advertises may be a name for several.
+func (s *Protocol) joinIncomplete(v *View) bool {
+	if s.identity.GetFounder() != s.self.Store {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(v.Members), func(m Member) bool { return m.Store == s.self.Store || m.Status == placement.Gone })
+	switch company := s.self.Company; {
+	case len(company) >= min(len(others), 2):
+		return false
+	case len(company) == 1:
+		return slices.ContainsFunc(others, func(m Member) bool { return m.Facts.GetAddr() == company[0] })
+	}
+	return true
+}
+
 // Doubtful reports whether a sole voter, or one of a range's first two, must wait.
 func (s *Protocol) Doubtful(v *View, sole bool) bool { return sole && s.copied || s.Unmet(v) != "" }
 

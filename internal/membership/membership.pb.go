@@ -268,9 +268,13 @@ type Facts struct {
 	// A salvage has ended it.
 	Ended bool `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The damaged stores that its node has set aside, and has yet to declare gone.
-	SetAside      []uint64 `protobuf:"varint,14,rep,packed,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SetAside []uint64 `protobuf:"varint,14,rep,packed,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// A hash of its kernel's boot ID, or 0. Nodes that have the same share a machine, whatever they call it.
+	Kernel uint64 `protobuf:"fixed64,520,opt,name=kernel,proto3" json:"kernel,omitempty"`
+	// It founded the cluster, and its --join does not name the nodes that came later.
+	JoinIncomplete bool `protobuf:"varint,521,opt,name=join_incomplete,json=joinIncomplete,proto3" json:"join_incomplete,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Facts) Reset() {
@@ -420,6 +424,20 @@ func (x *Facts) GetSetAside() []uint64 {
 		return x.SetAside
 	}
 	return nil
+}
+
+func (x *Facts) GetKernel() uint64 {
+	if x != nil {
+		return x.Kernel
+	}
+	return 0
+}
+
+func (x *Facts) GetJoinIncomplete() bool {
+	if x != nil {
+		return x.JoinIncomplete
+	}
+	return false
 }
 
 // Usage is the facts that change often, and so travel at leisure.
@@ -1980,7 +1998,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x18\n" +
 	"\afounder\x18\x05 \x01(\x04R\afounder\x12\x18\n" +
 	"\alineage\x18\x06 \x03(\x06R\alineage\x12!\n" +
-	"\fnever_legacy\x18\b \x01(\bR\vneverLegacyJ\x04\b\a\x10\b\"\xe5\x03\n" +
+	"\fnever_legacy\x18\b \x01(\bR\vneverLegacyJ\x04\b\a\x10\b\"\xa8\x04\n" +
 	"\x05Facts\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -1999,7 +2017,9 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\x05build\x18o \x01(\tR\x05build\x12\x13\n" +
 	"\x04shut\x18\xb8\x03 \x01(\bR\x04shut\x12\x14\n" +
 	"\x05ended\x18\r \x01(\bR\x05ended\x12\x1b\n" +
-	"\tset_aside\x18\x0e \x03(\x04R\bsetAside\"\xf4\x06\n" +
+	"\tset_aside\x18\x0e \x03(\x04R\bsetAside\x12\x17\n" +
+	"\x06kernel\x18\x88\x04 \x01(\x06R\x06kernel\x12(\n" +
+	"\x0fjoin_incomplete\x18\x89\x04 \x01(\bR\x0ejoinIncomplete\"\xf4\x06\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\rR\aleaders\x12)\n" +

@@ -74,6 +74,8 @@ func (m *Facts) CloneVT() *Facts {
 	r.Build = m.Build
 	r.Shut = m.Shut
 	r.Ended = m.Ended
+	r.Kernel = m.Kernel
+	r.JoinIncomplete = m.JoinIncomplete
 	if rhs := m.SetAside; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -675,6 +677,12 @@ func (this *Facts) EqualVT(that *Facts) bool {
 		return false
 	}
 	if this.Shut != that.Shut {
+		return false
+	}
+	if this.Kernel != that.Kernel {
+		return false
+	}
+	if this.JoinIncomplete != that.JoinIncomplete {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1602,6 +1610,26 @@ func (m *Facts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JoinIncomplete {
+		i--
+		if m.JoinIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Kernel != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Kernel))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Shut {
 		i--
@@ -3393,6 +3421,12 @@ func (m *Facts) SizeVT() (n int) {
 	if m.Shut {
 		n += 3
 	}
+	if m.Kernel != 0 {
+		n += 10
+	}
+	if m.JoinIncomplete {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4722,6 +4756,36 @@ func (m *Facts) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Shut = bool(v != 0)
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kernel", wireType)
+			}
+			m.Kernel = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kernel = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JoinIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9238,6 +9302,36 @@ func (m *Facts) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Shut = bool(v != 0)
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kernel", wireType)
+			}
+			m.Kernel = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kernel = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JoinIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

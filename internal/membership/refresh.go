@@ -99,6 +99,7 @@ func (m *Membership) publish(now time.Time) {
 	m.mu.Lock()
 	own, rival := m.own, m.roster.rival
 	m.protocol.locate(facts)
+	facts.JoinIncomplete = m.protocol.joinIncomplete(m.View())
 	facts.Usage.OtherCluster = m.other.shownAt(now)
 	pause := time.Duration(len(m.roster.entries)) * usagePause
 	if own != nil && startles(facts.Usage, own.Usage) {

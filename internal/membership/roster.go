@@ -139,7 +139,7 @@ func sameButForUsage(a, b *Facts) bool {
 	return b != nil && a.Addr == b.Addr && a.Moved == b.Moved && a.Http == b.Http && a.Zone == b.Zone &&
 		a.Machine == b.Machine && a.Incarnation == b.Incarnation && a.Draining == b.Draining && a.Full == b.Full && a.Shut == b.Shut && a.Ended == b.Ended &&
 		a.NewestVersion == b.NewestVersion && a.ClusterVersion == b.ClusterVersion && a.FolderVersion == b.FolderVersion && a.Build == b.Build &&
-		slices.Equal(a.SetAside, b.SetAside)
+		a.Kernel == b.Kernel && a.JoinIncomplete == b.JoinIncomplete && slices.Equal(a.SetAside, b.SetAside)
 }
 
 func (m *Mark) overrides(old *Mark) bool {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -98,6 +99,8 @@ func (c *Config) Validate() error {
 		return errors.New("--certs and --insecure exclude each other")
 	case max(len(c.Machine), len(c.Zone), len(c.Advertise)) > maxLabel:
 		return fmt.Errorf("--machine, --zone and --advertise may have %d bytes at most", maxLabel)
+	case !visible(c.Machine) || !visible(c.Zone):
+		return fmt.Errorf("--machine %q or --zone %q has a character that does not show, and would count as another", c.Machine, c.Zone)
 	}
 	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
 		return fmt.Errorf("--listen %q is not HOST:PORT", c.Listen)
@@ -113,11 +116,16 @@ func (c *Config) Validate() error {
 	return nil
 }
 
+func visible(label string) bool {
+	return !strings.ContainsFunc(strings.TrimSpace(label), func(r rune) bool { return !unicode.IsPrint(r) })
+}
+
 // complete checks c and fills in its defaults.
 func (c *Config) complete() error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
+	c.Machine, c.Zone = strings.TrimSpace(c.Machine), strings.TrimSpace(c.Zone) // as from a file with Windows line ends
 	if c.Machine == "" {
 		c.Machine = hostname()
 	}

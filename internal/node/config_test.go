@@ -35,3 +35,14 @@ func TestNamesBecomeText(t *testing.T) {
 		t.Errorf("machine %q, zone %q: %v", c.Machine, c.Zone, err)
 	}
 }
+
+func TestNameThatLooksLikeAnotherIsThatOneOrRefused(t *testing.T) {
+	for typed, works := range map[string]bool{"rack 1\r": true, " rack 1\u00a0": true, "\ufeffrack 1": false, "rack\t1": false, "rack 1\u200b": false} {
+		for _, c := range []Config{{Machine: typed, Zone: "rack 1"}, {Machine: "rack 1", Zone: typed}} {
+			c.Dir, c.Listen, c.Insecure = "d", ":0", true
+			if err := c.complete(); (err == nil) != works || works && (c.Machine != "rack 1" || c.Zone != "rack 1") {
+				t.Errorf("%q gave the machine %q and the zone %q: %v", typed, c.Machine, c.Zone, err)
+			}
+		}
+	}
+}

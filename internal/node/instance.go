@@ -269,7 +269,7 @@ func (in *instance) facts() *membership.Facts {
 	return &membership.Facts{
 		Build: in.n.cfg.Version, Http: in.n.httpAddr, Zone: in.n.cfg.Zone, Machine: in.n.cfg.Machine, Incarnation: in.store.Incarnation(),
 		Draining: in.n.server.Draining() || in.store.Damaged(), Shut: in.n.server.Shut(), Full: in.store.Space() != storeenv.Ample, Usage: usage,
-		Ended: in.store.Ended(), SetAside: in.n.undeclared.Damaged(),
+		Ended: in.store.Ended(), SetAside: in.n.undeclared.Damaged(), Kernel: kernel(),
 	}
 }
 

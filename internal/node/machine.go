@@ -2,11 +2,14 @@ package node
 
 import (
 	"math"
+	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/cespare/xxhash/v2"
 	"github.com/dustin/go-humanize"
 
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/storage/synccounter"
 )
 
 // FitToMachine lowers node.memory to suit the machine's RAM and the limit of the process's container.
@@ -31,3 +34,11 @@ func (c *Config) fitToMemory(limits ...memlimit.Provider) {
 		c.Settings.LogMaxBytes = min(c.Settings.LogMaxBytes, 2*c.Settings.NodeMemory)
 	}
 }
+
+// kernel is the same for all the nodes on a machine, in whatever containers, or 0.
+var kernel = sync.OnceValue(func() uint64 {
+	if id := synccounter.BootID(); id != "" {
+		return xxhash.Sum64String(id)
+	}
+	return 0
+})

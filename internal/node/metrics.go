@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -194,6 +195,7 @@ func (s scrape) cluster(status *seampb.StatusResponse) {
 	s.gauge("cluster_ranges_unavailable", "Ranges that cannot serve, and spans that no known range holds"+help, float64(status.GetUnavailable()))
 	s.gauge("cluster_ranges_full", "Ranges that refuse to add data"+help, float64(status.GetFull()))
 	s.gauge("cluster_ranges_badly_spread", "Ranges on fewer zones or machines than there are"+help, float64(status.GetBadlySpread()))
+	s.flag("cluster_join_incomplete", "Whether the founding node's --join leaves out the later nodes"+help, slices.ContainsFunc(status.GetNodes(), (*seampb.NodeStatus).GetJoinIncomplete))
 	counts := map[seampb.NodeStatus_State]float64{}
 	avoided := map[peers.Cause]float64{}
 	for _, node := range status.GetNodes() {

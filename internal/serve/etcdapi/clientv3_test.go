@@ -343,3 +343,19 @@ func TestThereAreNoAlarms(t *testing.T) {
 		t.Errorf("got %v, %v", alarms, err)
 	}
 }
+
+func TestKubernetesCannotCreateItsObjects(t *testing.T) {
+	t.Parallel()
+	const key, object = "/registry/namespaces/kube-system", "k8s\x00\n\x0f\n\x02v1\x12\tNamespace"
+	c := dial(t, startCluster(t).Endpoints()[0])
+	create := func(value string) error {
+		_, err := c.Txn(t.Context()).If(clientv3.Compare(clientv3.ModRevision(key), "=", 0)).Then(clientv3.OpPut(key, value)).Commit()
+		return err
+	}
+	if err := create(object); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "Kubernetes") {
+		t.Errorf("got %v", err)
+	}
+	check(t, create("another program's"))
+	_, err := c.Put(t.Context(), key, object) // as a mirror does
+	check(t, err)
+}

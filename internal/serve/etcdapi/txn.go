@@ -259,6 +259,13 @@ func (t *txn) survey(r *pb.TxnRequest, budget int) error {
 	return nil
 }
 
+// Kubernetes takes a revision to name one change, and so would lose watch events. Its API server creates its first objects by
+// transactions as it starts, and those begin with kubernetesObject. A plain put of one, as from a mirror, does no harm.
+var (
+	kubernetesObject = []byte("k8s\x00\n")
+	errKubernetes    = status.Error(codes.InvalidArgument, "seam: Kubernetes would lose watch events here, since revisions repeat across ranges: give it etcd")
+)
+
 func (t *txn) surveyOp(op *pb.RequestOp, budget int) error {
 	switch op := op.GetRequest().(type) {
 	case *pb.RequestOp_RequestRange:
@@ -280,6 +287,8 @@ func (t *txn) surveyOp(op *pb.RequestOp, budget int) error {
 	case *pb.RequestOp_RequestPut:
 		if err := checkPut(op.RequestPut); err != nil {
 			return err
+		} else if bytes.HasPrefix(op.RequestPut.GetValue(), kubernetesObject) {
+			return errKubernetes
 		}
 		t.writes, t.needsValue = true, t.needsValue || op.RequestPut.PrevKv
 		return t.name(op.RequestPut.Key, nil)

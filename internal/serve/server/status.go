@@ -124,6 +124,7 @@ func describe(m membership.Member) *health.Node {
 		node.OwnSettings, node.HistoryBytes = u.GetOwnSettings(), u.GetHistoryBytes()
 		node.Overloaded, node.OtherCluster = u.GetOverloaded(), u.GetOtherCluster()
 		node.Waiting, node.WaitingFor, node.Doubt = u.GetWaiting(), u.GetWaitingFor(), u.GetDoubt()
+		node.Kernel, node.JoinIncomplete = f.GetKernel(), f.GetJoinIncomplete()
 		node.OldDisks, node.LaggingFeed = u.GetOldDisks(), u.GetLaggingFeed()
 		node.Kept, node.KeptBytes, node.Slowness = u.GetKept(), u.GetKeptBytes(), u.GetSlowness()
 	}

@@ -83,3 +83,48 @@ func TestReadsThatNeedNotBeWholeHaveNoLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsWithinTheirLimitAreNotDeclined(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind         seampb.Step_Kind
+		steps, bytes int
+		fits         bool
+	}{
+		"totals of one digit":         {seampb.Step_ADD, 8191, 1, true},
+		"values of exactly the limit": {seampb.Step_READ, 512, 4096, true},
+		"one value more":              {seampb.Step_READ, 513, 4096, false},
+	} {
+		request := &seampb.Txn{Whole: true}
+		for i := range c.steps {
+			request.Then = append(request.Then, &seampb.Step{Kind: c.kind, Key: fmt.Appendf(nil, "%04d", i), WantValue: true})
+		}
+		var p Plan
+		if err := p.Make(request); err != nil {
+			t.Fatal(err)
+		}
+		var r Run
+		r.Begin(&p)
+		for leg := range p.Legs {
+			r.See(leg, p.Legs[leg].Key, &cell.Cell{Value: bytes.Repeat([]byte("1"), c.bytes), Version: 1})
+		}
+		if r.Decide() != c.fits {
+			t.Errorf("%s: the decline is %v", name, p.Result(&r.Outcome, false).Decline)
+			continue
+		}
+		for i, got := range p.Result(&r.Outcome, false).Branch.GetSteps() {
+			if len(got.Before.GetValue()) != c.bytes {
+				t.Fatalf("%s: step %d has %v", name, i, got)
+			}
+		}
+	}
+}
+
+func TestCheckThatTheClientAddsIsNotCounted(t *testing.T) {
+	absent := &seampb.Check{Key: []byte("k"), Condition: &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_EQUAL}}
+	for _, own := range []int{seampb.MaxConditions, seampb.MaxConditions + 1} {
+		var p Plan
+		if err := p.Make(&seampb.Txn{Checks: append(slices.Repeat([]*seampb.Check{absent}, own), seampb.AnyTime.CloneVT())}); (err == nil) != (own == seampb.MaxConditions) {
+			t.Errorf("with %d of the caller's own: %v", own, err)
+		}
+	}
+}

@@ -210,6 +210,9 @@ func (p *Plan) Grows() bool {
 
 func (p *Plan) addBlock(t *seampb.Txn, guard []int32, depth int) error {
 	p.blocks, p.checks = p.blocks+1, p.checks+uint32(len(t.GetChecks()))
+	if last := len(t.GetChecks()) - 1; depth == 0 && last >= 0 && t.Checks[last].EqualVT(seampb.AnyTime) {
+		p.checks-- // the client has added it
+	}
 	block := p.blocks
 	switch {
 	case t == nil:

@@ -22,8 +22,8 @@ type Run struct {
 	plan    *Plan
 	legs    []legRun
 	few     [usualLegs]legRun
-	// seen is the weight of the sightings, and touched that of the values that it writes again.
-	seen, touched int
+	// seen is what the sightings count towards seampb.MaxSeen, and uncounted the rest of their weight. touched is that of the values that it writes again.
+	seen, uncounted, touched int
 	// created has the outcome's keys, if the plan is long.
 	created  map[string]bool
 	lacksKey bool
@@ -115,8 +115,12 @@ func (r *Run) See(leg int, key []byte, c *cell.Cell) {
 		seen.Item.Value = c.Value
 	}
 	r.Outcome.Sightings = append(r.Outcome.Sightings, seen)
-	found.weight += seen.Weight()
-	r.count(seen.Weight(), 0)
+	counts := seen.Weight()
+	if !l.IsSpan() { // the number of legs bounds the rest
+		counts = len(seen.Item.Value)
+	}
+	found.weight, r.uncounted = found.weight+counts, r.uncounted+seen.Weight()-counts
+	r.count(counts, 0)
 }
 
 // count takes bytes that the transaction has read, and that its batch will carry. Too many decline it.
@@ -128,7 +132,7 @@ func (r *Run) count(seen, touched int) {
 }
 
 func (r *Run) seeTooMuch() {
-	r.Outcome.Sightings, r.Outcome.SawTooMuch, r.seen, r.touched = nil, true, 0, 0
+	r.Outcome.Sightings, r.Outcome.SawTooMuch, r.seen, r.uncounted, r.touched = nil, true, 0, 0, 0
 }
 
 // retold returns what a step that runs adds to the answer by returning whole what another already has.
@@ -145,7 +149,7 @@ func (r *Run) retold(s step) (weight int) {
 }
 
 // Seen is about what the outcome takes.
-func (r *Run) Seen() int { return r.seen + r.touched }
+func (r *Run) Seen() int { return r.seen + r.uncounted + r.touched }
 
 func (r *Run) try(checks []check, c *cell.Cell) {
 	for _, k := range checks {
