@@ -48,7 +48,7 @@ func (s *Standby) Follows() bool { return s != nil && s.State == Standby_FOLLOWI
 
 // At reports whether two records, which may be nil, are at the same point of the protocol.
 func (s *Standby) At(o *Standby) bool {
-	return s.GetState() == o.GetState() && s.GetThrough() == o.GetThrough() && s.GetAim() == o.GetAim()
+	return s.GetState() == o.GetState() && s.GetThrough() == o.GetThrough() && s.GetAim() == o.GetAim() && s.GetCompared() == o.GetCompared()
 }
 
 // Closed reports whether there is a standby that some range may not have opened.

@@ -1375,8 +1375,10 @@ type Standby struct {
 	// Why the last round failed.
 	Error string `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
 	// Unless it is 0, the round to this time cannot make the standby equal to its backup. It has found a difference in this place.
-	Unequal       int64  `protobuf:"fixed64,13,opt,name=unequal,proto3" json:"unequal,omitempty"`
-	Difference    string `protobuf:"bytes,14,opt,name=difference,proto3" json:"difference,omitempty"`
+	Unequal    int64  `protobuf:"fixed64,13,opt,name=unequal,proto3" json:"unequal,omitempty"`
+	Difference string `protobuf:"bytes,14,opt,name=difference,proto3" json:"difference,omitempty"`
+	// The end of the last whole round that found it equal. Those of release 0.4 compared nothing.
+	Compared      int64 `protobuf:"fixed64,15,opt,name=compared,proto3" json:"compared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1509,13 @@ func (x *Standby) GetDifference() string {
 		return x.Difference
 	}
 	return ""
+}
+
+func (x *Standby) GetCompared() int64 {
+	if x != nil {
+		return x.Compared
+	}
+	return 0
 }
 
 // Followed is the record "followed": what a restore or a standby's round must leave as it is. Release 0.4 reads it as a SystemStatus.
@@ -2265,7 +2274,7 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\rR\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\xc6\x03\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\xe2\x03\n" +
 	"\aStandby\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.seam.v1.Standby.StateR\x05state\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
@@ -2283,7 +2292,8 @@ const file_api_seampb_system_records_proto_rawDesc = "" +
 	"\aunequal\x18\r \x01(\x10R\aunequal\x12\x1e\n" +
 	"\n" +
 	"difference\x18\x0e \x01(\tR\n" +
-	"difference\"/\n" +
+	"difference\x12\x1a\n" +
+	"\bcompared\x18\x0f \x01(\x10R\bcompared\"/\n" +
 	"\x05State\x12\r\n" +
 	"\tFOLLOWING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\n" +

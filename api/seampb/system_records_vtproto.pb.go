@@ -566,6 +566,7 @@ func (m *Standby) CloneVT() *Standby {
 	r.Error = m.Error
 	r.Unequal = m.Unequal
 	r.Difference = m.Difference
+	r.Compared = m.Compared
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1550,6 +1551,9 @@ func (this *Standby) EqualVT(that *Standby) bool {
 		return false
 	}
 	if this.Difference != that.Difference {
+		return false
+	}
+	if this.Compared != that.Compared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3207,6 +3211,12 @@ func (m *Standby) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Compared != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Compared))
+		i--
+		dAtA[i] = 0x79
+	}
 	if len(m.Difference) > 0 {
 		i -= len(m.Difference)
 		copy(dAtA[i:], m.Difference)
@@ -4279,6 +4289,9 @@ func (m *Standby) SizeVT() (n int) {
 	l = len(m.Difference)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Compared != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7938,6 +7951,16 @@ func (m *Standby) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Difference = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compared", wireType)
+			}
+			m.Compared = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Compared = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12462,6 +12485,16 @@ func (m *Standby) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Difference = stringValue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compared", wireType)
+			}
+			m.Compared = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Compared = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

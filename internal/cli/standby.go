@@ -203,7 +203,11 @@ func (s *session) openStandby(ctx context.Context, c *client.Client, o restoreOp
 	if !o.asItIs {
 		reached := f.Record.Through
 		slow := time.AfterFunc(2*openPatience, func() {
-			fmt.Fprintf(s.err, "still applying what %s has after %s; if that place is lost, interrupt this and pass --as-it-is\n", f.From, clockTime(reached))
+			advice := "if that place is lost, interrupt this and pass --as-it-is"
+			if status, err := s.admin.Status(ctx); err == nil && status.Full > 0 {
+				advice = "the standby's disks are full, so make room on them, or interrupt this and pass --as-it-is"
+			}
+			fmt.Fprintf(s.err, "still applying what %s has after %s; %s\n", f.From, clockTime(reached), advice)
 		})
 		err := f.catchUp(ctx)
 		slow.Stop()
@@ -247,7 +251,12 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for movedAt := time.Now(); f.Record.Follows() && f.Record.Through < place.Latest; {
+	for movedAt := time.Now(); f.Record.Follows(); {
+		if unproven, err := f.Unproven(ctx); err != nil {
+			return err
+		} else if !unproven && f.Record.Through >= place.Latest {
+			break
+		}
 		was := f.Record
 		switch err := f.step(ctx); {
 		case differs(err), ctx.Err() != nil:

@@ -9,7 +9,8 @@ By reading, the doubt of a salvage that was restored beneath a standby never rea
 
 **The fix.** A whole round [reads the ranges back](../decisions/standby.md#a-source-whose-past-changes), keys and request IDs, and records a difference that it cannot remove. The standby then opens only `--as-it-is`. Changes must begin just where the last round ended.
 The entry that begins a whole round brings the backup's doubt. Nodes refuse a whole round to the command of 0.4, which would not heed a difference.
+A standby that 0.4 has taken through a whole round may differ already. Its ranges' floor shows that, and it is compared once.
 
 **The cost.** A whole round waits until every node of the standby runs 0.5. It logs only what differs, where it logged all the data.
 
-**The test.** `TestStandbysOfARewrittenClusterInStorms`, `TestAStandbyThatCannotEqualItsBackupSaysSo`, `TestTheDoubtOfARestoredSalvageReachesAStandby` and `TestStandbyOfAClusterThatIsRestoredOpensOnlyAsItIs`, with seven mutants.
+**The test.** `TestStandbysOfARewrittenClusterInStorms`, `TestAStandbyThatCannotEqualItsBackupSaysSo`, `TestTheDoubtOfARestoredSalvageReachesAStandby` and `TestStandbyOfAClusterThatIsRestoredOpensOnlyAsItIs`, with eight mutants.

@@ -110,21 +110,30 @@ func (s *Standby) swap(ctx context.Context, next *seampb.Standby, system []*seam
 	return now.At(next), nil
 }
 
-// now is the cluster's clock. A client's reckoning of that may run ahead.
-func (s *Standby) now(ctx context.Context) (int64, error) {
-	first, err := s.Send.ask(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE})
-	return first.GetNow(), err
+// first describes the first range, and has the cluster's clock. A client's reckoning of that may run ahead.
+func (s *Standby) first(ctx context.Context) (*seampb.RestoreStatus, error) {
+	return s.Send.ask(ctx, &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE})
+}
+
+// Unproven reports whether a whole round has begun since the standby was last found equal to its backup. The next Step then compares it.
+func (s *Standby) Unproven(ctx context.Context) (bool, error) {
+	first, err := s.first(ctx)
+	return s.unproven(first), err
+}
+
+func (s *Standby) unproven(first *seampb.RestoreStatus) bool {
+	return first.GetRestoration().GetFloor() > s.Record.Compared
 }
 
 // Begin writes the first record, once Run has loaded every range.
 func (s *Standby) Begin(ctx context.Context, loaded Config) error {
-	now, err := s.now(ctx)
+	status, err := s.first(ctx)
 	if err != nil {
 		return err
 	}
 	m := loaded.Manifest
 	first := &seampb.Standby{
-		From: s.From, Cluster: m.Cluster, Backup: m.ID(), Aim: m.Timestamp, Checked: min(now, m.Timestamp),
+		From: s.From, Cluster: m.Cluster, Backup: m.ID(), Aim: m.Timestamp, Checked: min(status.Now, m.Timestamp),
 		Reached: loaded.Reached, Lead: int64(loaded.Lead),
 	}
 	_, err = s.swap(ctx, reach(first, m), m.System)
@@ -143,13 +152,15 @@ func reach(r *seampb.Standby, outline *backup.Manifest) *seampb.Standby {
 // Step applies one round, and reports whether the place may have more already. It finishes one that was begun, unless
 // whole has it turn to a newer full backup. Call it only while the record follows. After a Difference, no repeat can help.
 func (s *Standby) Step(ctx context.Context, whole bool) (more bool, _ error) {
-	asked, err := s.now(ctx)
+	first, err := s.first(ctx)
 	if err != nil {
 		return false, err
+	} else if first.Restoration.GetFloor() > s.Record.Aim { // another command has gone on
+		return true, s.Read(ctx)
 	}
-	want := Want{Since: s.Record.Through, Whole: whole}
-	if s.Record.Aim > want.Since && !whole {
-		want.At = s.Record.Aim
+	want, asked, unproven := Want{Since: s.Record.Through, Whole: whole}, first.Now, s.unproven(first)
+	if !whole && (s.Record.Aim > want.Since || unproven) {
+		want.At, want.Whole = s.Record.Aim, unproven
 	}
 	round, err := s.Source.Next(ctx, s.Record, want)
 	if err != nil {
@@ -184,6 +195,9 @@ func (s *Standby) Step(ctx context.Context, whole bool) (more bool, _ error) {
 		return false, err
 	}
 	next = reach(next.CloneVT(), m)
+	if round.Whole {
+		next.Compared = m.Timestamp
+	}
 	if next.Error, more = "", m.Timestamp < round.Latest; !more {
 		next.Checked = asked
 	}
@@ -263,7 +277,7 @@ func (s *Standby) Note(ctx context.Context, failure error) error {
 // Open lets everyone in, with the data of the record's time. It is safe to repeat.
 // wall is this machine's clock. The other cluster's lead counts from that, since the loads have moved this cluster's ahead already.
 func (s *Standby) Open(ctx context.Context, wall int64) error {
-	now, err := s.now(ctx)
+	first, err := s.first(ctx)
 	if err != nil {
 		return err
 	}
@@ -273,7 +287,7 @@ func (s *Standby) Open(ctx context.Context, wall int64) error {
 		}
 	}
 	r := s.Record
-	after := Config{Manifest: &backup.Manifest{Spans: []*backup.Span{{Timestamp: r.Aim}}}, Now: min(wall, now), Reached: r.Reached, Lead: time.Duration(r.Lead)}.historyAfter()
+	after := Config{Manifest: &backup.Manifest{Spans: []*backup.Span{{Timestamp: r.Aim}}}, Now: min(wall, first.Now), Reached: r.Reached, Lead: time.Duration(r.Lead)}.historyAfter()
 	err = s.enterAll(ctx, &seampb.RestoreStep{
 		Phase: seampb.Restoration_REVIEW, Backup: r.Backup, Through: r.Through, Latest: after, RequestThreshold: r.RequestThreshold, CallThreshold: r.CallThreshold,
 	})

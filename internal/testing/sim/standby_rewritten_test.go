@@ -218,6 +218,7 @@ func TestAnOvertakenCommandFindsNoDifference(t *testing.T) {
 	slow := s.c.standby(s.bucket, func(ctx context.Context, r *seampb.Request) (*seampb.Response, error) {
 		if r.Read != nil && !overtaken {
 			overtaken = true
+			s.must(s.Read(ctx))
 			s.round(false)
 			s.add(nil, []string{"a"})
 			s.round(false)
@@ -246,5 +247,37 @@ func TestAnOpeningCountsTheOldClustersLeadOnce(t *testing.T) {
 	s.must(s.Open(t.Context(), wall+int64(5*time.Second)))
 	if ahead := time.Duration(s.c.answered(mutate("b", &seampb.Mutation{Kind: seampb.Mutation_PUT})).Timestamp - wall); ahead < lead || ahead > lead+time.Minute {
 		t.Errorf("its time is %v ahead", ahead)
+	}
+}
+
+// Release 0.4 raised the floor, dropped the versions that were too old, and moved the record.
+func TestAWholeRoundOfAnEarlierReleaseIsComparedAfterwards(t *testing.T) {
+	for name, restored := range map[string]bool{"equal": false, "restored": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScriptedStandby(t, "a")
+			s.rewrite(func(b *madeUpBackup) {
+				if restored {
+					b.putAt("old", b.at-int64(time.Minute))
+				}
+			})
+			floor := &seampb.RestoreStep{Phase: seampb.Restoration_LOADED, Backup: s.Record.Backup, Through: s.at}
+			_, err := s.Send(t.Context(), &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Restore: floor}})
+			s.must(err)
+			moved := s.Record.CloneVT()
+			moved.Through, moved.Aim = s.at, s.at
+			s.Record, err = s.Source.Swap(t.Context(), s.Record, moved, nil)
+			s.must(err)
+			s.add([]string{"b"}, nil)
+			if restored {
+				s.differs()
+				return
+			}
+			s.round(false)
+			s.round(false)
+			if unproven, err := s.Unproven(t.Context()); err != nil || unproven {
+				t.Errorf("it is still unproven: %v, %v", s.Record, err)
+			}
+			s.openAt(s.at)
+		})
 	}
 }
