@@ -20,6 +20,7 @@ import (
 	"github.com/seamkv/seam/internal/node"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/storage/backup"
+	"github.com/seamkv/seam/internal/storage/raftlog"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
@@ -277,8 +278,8 @@ func TestSalvageKeepsTheWritesBehindABadPage(t *testing.T) {
 			}
 			w.Stop(1)
 			if c.alone {
-				if _, lost := w.salvage(0); len(lost) == 0 || lost[0] < string(statementKey(7)) || lost[len(lost)-1] > string(statementKey(13)) {
-					t.Errorf("it lost %v", lost)
+				if result, lost := w.salvage(0); len(lost) > 0 || len(result.Unreadable) == 0 { // the log has a later put of the damaged key
+					t.Errorf("it lost %v, or met no damage", lost)
 				}
 				return
 			}
@@ -292,17 +293,32 @@ func TestSalvageKeepsTheWritesBehindABadPage(t *testing.T) {
 }
 
 // As "a merge" above, but the first node has freed the right half's log. So the third cannot be brought through the merge.
-func TestSalvageOwnsUpToWhatAMergedRangesFreedLogCosts(t *testing.T) {
+func TestSalvageKeepsALoggedPutThoughAMergedRangesLogIsFreed(t *testing.T) {
 	t.Parallel()
-	const size = 16 << 10
+	salvageBehindAFreedMerge(t, 16<<10)
+}
+
+// salvageBehindAFreedMerge damages the value of one key, which lies among some small ones.
+func salvageBehindAFreedMerge(t *testing.T, size int) {
+	const key = 1000
 	w := newWreck(t)
-	w.write(0, 40, 1, size)
+	w.write(0, 40, 1, 16<<10)
+	w.write(key-500, key+500, 1, 20)
+	w.write(key, key+1, 4, size)
 	w.Stop(2)
-	hasFirstMerge := func(path string) bool {
-		content, _ := os.ReadFile(path)
-		return bytes.Contains(content, blobOf(30, 3, 1<<10))
+	hasFirstMerge := func() (has bool) { // a file that has been freed may keep the bytes, but nothing reads those
+		stretches, err := raftlog.ReadStretches(vfs.Default, filepath.Join(w.Dir(0), "store/log"))
+		must(t, err)
+		for _, s := range stretches[w.Node(0).StoreID()] {
+			err := s.Each(s.First(), func(_ uint64, entry []byte) bool {
+				has = has || bytes.Contains(entry, blobOf(30, 3, 1<<10))
+				return !has
+			})
+			has = has || err != nil // its file was freed meanwhile, so it is looked for again
+		}
+		return has
 	}
-	for round := 3; round == 3 || slices.ContainsFunc(filesOf(w.Dir(0), "log/*"), hasFirstMerge); round++ { // each leaves more garbage
+	for round := 3; round == 3 || hasFirstMerge(); round++ { // each leaves more garbage
 		if round > 100 {
 			t.Fatal("the right half's log is never freed")
 		}
@@ -314,22 +330,24 @@ func TestSalvageOwnsUpToWhatAMergedRangesFreedLogCosts(t *testing.T) {
 	}
 	w.Restart(0)
 	w.Stop(0)
-	flipBeyondParity(t, w.Dir(0), blobOf(10, 1, size))
+	for _, path := range filesOf(w.Dir(0), "state/*.sst") { // some may be about to be deleted
+		content, err := os.ReadFile(path)
+		must(t, err)
+		if at := bytes.Index(content, blobOf(key, 4, size)); at >= 0 && !inPack(content[:at], size) {
+			flipBitAt(t, path, at)
+			flipBitAt(t, path, at+4096)
+		}
+	}
 	w.Restart(0)
 	eventually(t, "the second node to lead", func() bool { return w.kv.TransferLeader(briefly(t), statementKey(10), w.Node(1).StoreID()) == nil })
-	w.write(10, 11, 2, size)
-	w.write(20, 50, 2, size)
+	w.write(key, key+1, 2, size)
+	w.write(20, 50, 2, 16<<10)
 	w.Stop(1)
 	w.salvage(0)
 	w.Restart(2)
-	result, lost := w.salvage(2, 0)
-	for _, key := range lost {
-		owned := slices.ContainsFunc(result.Sources, func(s *salvage.Source) bool { return s.Doubtful() && s.Span().Contains([]byte(key)) })
-		if !owned || key < string(statementKey(7)) || key > string(statementKey(13)) {
-			t.Errorf("it lost %s, which is far from the bad page, or in no doubtful span (%v)", key, owned)
-		}
+	if result, lost := w.salvage(2, 0); len(lost) > 0 || len(result.Unreadable) == 0 {
+		t.Errorf("it lost %v, or met no damage", lost)
 	}
-	t.Log("it lost", lost)
 }
 
 // awaitApplied waits until a node has applied all that was written.

@@ -24,3 +24,8 @@ Only the last was built. The tables keep each lost value's timestamp, and a comm
 - A key that nobody can lend gets an older replica's value, or none, and its span may lack writes from any time. Up to 16 in a range are listed one by one. More get one span, whose other keys are kept.
 - A replica for which another does as well is passed over first, so nothing is carried while a whole one is left.
 - The command fetches the values again for each request, and keeps none. So its memory follows one file of the salvage, however much is lost.
+- A put with no condition does not depend on the value that it replaces. So a key whose log ends with one keeps that, even if nobody can lend.
+
+## What is left
+
+A replica that is behind cannot pass a merge whose right log was freed. It can still lend a lost value, so a bad page of a value file now costs nothing there. A bad page of a table still gives older values, which is the known issue `salvage-behind-a-merge`.

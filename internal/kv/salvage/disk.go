@@ -177,7 +177,11 @@ func (d Disk) Export(ctx context.Context, req *Request, to backup.Bucket) (*Resp
 
 func (d Disk) export(p *Part, values []*Value, w *backup.Writer) error {
 	unproven := unprovenPieces{source: p.Source, after: map[string]int64{}}
-	b, data, err := d.replay(p.Source, values, unproven.visit)
+	puts := blindPuts{}
+	b, data, err := d.replay(p.Source, values, func(index uint64, entry *wire.Writes, data *eval.State) {
+		unproven.visit(index, entry, data)
+		puts.visit(entry)
+	})
 	if err == nil {
 		err = p.endLocks(b, data)
 	}
@@ -195,18 +199,18 @@ func (d Disk) export(p *Part, values []*Value, w *backup.Writer) error {
 			RequestThreshold: data.RequestThreshold, CallThreshold: data.CallThreshold, DatedThreshold: data.DatedThreshold,
 			Doubt: piece.Value.before, Intact: piece.Value.intact,
 		})
-		if err := exportSpan(b, span, data, values, w, &unproven); err != nil {
+		modified, err := replaceMissed(b, span, data, values, puts)
+		if err == nil {
+			err = exportSpan(b, span, data, modified, w, &unproven)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func exportSpan(b *mvcc.Batch, span keys.Span, data *eval.State, values []*Value, w *backup.Writer, unproven *unprovenPieces) error {
-	modified, err := replaceMissed(b, span, data, values)
-	if err != nil {
-		return err
-	}
+func exportSpan(b *mvcc.Batch, span keys.Span, data *eval.State, modified map[string]int64, w *backup.Writer, unproven *unprovenPieces) error {
 	view, err := b.Pin(span, data.Tombstones)
 	if err != nil {
 		return err
