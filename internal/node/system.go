@@ -106,6 +106,13 @@ func (n *Node) sureTime() int64 {
 	return 0
 }
 
+func (n *Node) timeBounds() (now, latest int64) {
+	if in := n.instance.Load(); in != nil {
+		return in.store.TimeBounds()
+	}
+	return 0, 0
+}
+
 // timeForAges goes on by the machine's clock while the node is unsure, or a backup would seem to stop ageing.
 func (n *Node) timeForAges() int64 {
 	if now := n.sureTime(); now != 0 {

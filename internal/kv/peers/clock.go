@@ -66,6 +66,8 @@ type reading struct {
 	// The store is sure of it until then, unless its wall clock jumps ahead of wallLead.
 	sureUntil time.Duration
 	wallLead  int64
+	// resumed is the time at the first vote since the store started, or last went without one.
+	resumed int64
 	// walls is the wall clocks' vote, which is now unless ranges were left in the future. latest is as in a tally.
 	walls, latest int64
 	// The true time may be later by dispute, if clocks disagree and none can be outvoted,
@@ -178,6 +180,10 @@ func (c *clock) vote(store uint64, peers []*peer) bool {
 	c.kept, c.settled = r.now, c.settled || t.seconded
 	// The others' words were carried forwards by this machine's monotonic clock, which is believed only so far.
 	r.stop = min(r.now+int64(wordLasts), max(reach+int64(wordLasts), known))
+	r.resumed = old.resumed
+	if old.at == 0 || r.at-old.at > wordLasts {
+		r.resumed = c.at(r, r.at)
+	}
 	r.dispute, r.delay = max(t.latest-c.at(r, r.at), 0), int64(max(r.at-askedAt-usualEcho, 0))
 	missed := slices.ContainsFunc(peers, func(p *peer) bool { return p.health == Silent && p.watching(r.at) })
 	if missed || own.doubted || c.at(r, r.at) > t.latest+tolerance {
@@ -243,6 +249,29 @@ func (t *Table) LatestWallTime() (latest int64, sure bool) {
 func (t *Table) RecentTime() (now int64, sure bool) {
 	r, now, sure := t.clock.readSurely()
 	return now, sure && !r.pace.slow()
+}
+
+// RecentFrom is the earliest timestamp that may be called recent. While the time is in doubt, it may have stood
+// still for as long as the store took no vote, so whatever was committed before that is of any age.
+func (t *Table) RecentFrom() int64 {
+	if r := t.clock.last.Load(); r.doubt() > jump {
+		return r.resumed + seampb.ClockMargin + tolerance
+	}
+	return 0
+}
+
+// doubt is how much later the true time may be, because two machines' clocks disagree and nothing shows which is right.
+func (r *reading) doubt() int64 {
+	if r.vouched || r.alone {
+		return 0
+	}
+	return r.dispute
+}
+
+// Bounds returns Now, and the latest that the true time may be if one of two machines' clocks holds that back.
+func (t *Table) Bounds() (now, latest int64) {
+	r, now := t.clock.read()
+	return now, now + r.doubt()
 }
 
 // Guess is the time that the store has kept, which may rest on its own clocks alone. It

@@ -114,7 +114,7 @@ type tally struct {
 	kept int64
 	// latest is the latest that the true time may be.
 	latest int64
-	// seconded is set if the store's own wall clock and another show the outcome, and vouched if any two do, or a settled one.
+	// seconded is set if the store's own wall clock and another show the outcome, and vouched if any two do, or a settled one while no such is later.
 	seconded, vouched bool
 }
 
@@ -135,12 +135,15 @@ func count(words []word, known int64) tally {
 	}
 	raw := sortedBy(words, func(w word) int64 { return w.wall })
 	unanimous := len(raw) > 1 && raw[len(raw)-1]-raw[0] <= jump
+	earlier, later, reaches := (len(words)-1)/2, len(words)/2, sortedBy(words, word.reach)
 	for i, w := range words {
 		if w.doubted && !unanimous { // several may be wrong alike
 			words[i].wall = w.kept
 		}
 	}
-	earlier, later, reaches := (len(words)-1)/2, len(words)/2, sortedBy(words, word.reach)
+	if !slices.ContainsFunc(words, func(w word) bool { return w.settled }) { // beside a settled clock, one that has jumped may still bear that out
+		reaches = sortedBy(words, word.reach)
+	}
 	t := tally{
 		walls:  min(sortedBy(words, func(w word) int64 { return w.wall })[later], reaches[earlier]),
 		kept:   sortedBy(words, func(w word) int64 { return w.kept })[earlier],
@@ -154,7 +157,9 @@ func count(words []word, known int64) tally {
 		t.walls = own.wall
 	}
 	t.seconded = len(agreeing) > 1 && apart(own.wall, t.walls) <= jump
-	t.vouched = len(agreeing) > 1 || slices.ContainsFunc(words, func(w word) bool { return w.settled && apart(w.wall, t.walls) <= jump })
+	shows := slices.ContainsFunc(words, func(w word) bool { return w.settled && apart(w.wall, t.walls) <= jump })
+	passed := slices.ContainsFunc(words, func(w word) bool { return w.settled && w.wall > t.walls+jump })
+	t.vouched = len(agreeing) > 1 || shows && !passed
 	return t
 }
 

@@ -30,6 +30,9 @@ func (s *Store) Now() int64 { return s.env.Peers.Now() }
 // Time is Now, and whether the store is sure of it. If not, it may be behind by any amount.
 func (s *Store) Time() (now int64, sure bool) { return s.env.Peers.Time() }
 
+// TimeBounds is the Bounds of peers.Table.
+func (s *Store) TimeBounds() (now, latest int64) { return s.env.Peers.Bounds() }
+
 // WallTime is that of peers.Table.
 func (s *Store) WallTime() (walls int64, sure bool) { return s.env.Peers.WallTime() }
 

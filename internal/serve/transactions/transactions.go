@@ -44,6 +44,8 @@ type Config struct {
 	Version func() version.Version
 	// SpreadFrom is the setting txn.spread-from.
 	SpreadFrom func() int64
+	// TimeBounds, unless it is nil, gives the cluster's time and the latest that the true time may be.
+	TimeBounds func() (now, latest int64)
 }
 
 // Service is safe for concurrent use. One goroutine runs the coordinator. Its callers' goroutines plan
@@ -148,6 +150,9 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 		resp := &seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: why}}
 		s.count(req.Txn.Txn, nil, resp)
 		respond(resp)
+		return
+	} else if s.deadlineInDoubt(req.Txn.Txn) {
+		respond(&seampb.Response{Error: errClocksDisagree})
 		return
 	} else if s.cfg.NoteKeys != nil {
 		s.cfg.NoteKeys(req.Txn.Txn)

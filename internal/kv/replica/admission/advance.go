@@ -44,7 +44,7 @@ func (q *Queue) handleFollowerRead(c Call) {
 			q.awaitTime(c)
 			return
 		}
-		need = max(now-recentAge/2, q.machine.Data.Closed+1)
+		need = max(now-recentAge/2, q.machine.Data.Closed+1, q.env.Peers.RecentFrom())
 	}
 	if q.raft.CanApply() { // it may have put that off
 		q.owner.Schedule()

@@ -188,7 +188,7 @@ func (r *Reader) closedFor(v *lifecycle.View, read *seampb.Read, committed uint6
 func (r *Reader) recent(v *lifecycle.View) (int64, bool) {
 	now, sure := r.env.Peers.RecentTime()
 	fresh := v.Fresh()
-	return v.Closed(), sure && max(now-fresh, fresh-now) <= recentAge
+	return v.Closed(), sure && max(now-fresh, fresh-now) <= recentAge && fresh >= r.env.Peers.RecentFrom()
 }
 
 // mayMissRestore reports whether a replica must be recent to answer a read of the past. A restore
