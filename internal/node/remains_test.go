@@ -430,12 +430,15 @@ func TestSalvageKeepsEveryValueThatSomeStoreCanRead(t *testing.T) {
 		// third has the store take part that has only older values, and logless takes the logs by which it would catch up.
 		// rewritten leaves writes to lost keys that only the logs have.
 		third, logless, rewritten bool
-		lost                      int
+		// stuck has the third take part in place of the second, and lose the values that its log must write over.
+		stuck bool
+		lost  int
 	}{
 		"different ones":                {loses: [2]int{0, 1}},
 		"different ones, and then logs": {loses: [2]int{0, 1}, rewritten: true},
 		"the same":                      {loses: [2]int{1, 1}, lost: count / 2},
 		"the same, beside a third":      {loses: [2]int{1, 1}, third: true},
+		"a lender that must borrow":     {loses: [2]int{1, 1}, stuck: true},
 		"the same, and the logs":        {loses: [2]int{1, 1}, third: true, logless: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -487,6 +490,11 @@ func TestSalvageKeepsEveryValueThatSomeStoreCanRead(t *testing.T) {
 			nodes := []int{0, 1}
 			if c.third {
 				nodes = append(nodes, 2)
+			} else if c.stuck {
+				nodes = []int{0, 2}
+				for _, path := range valueFilesWith(w.Dir(2), older...) {
+					must(t, os.Remove(path))
+				}
 			}
 			for _, i := range nodes {
 				w.Restart(i)

@@ -20,6 +20,7 @@ Only the last was built. The tables keep each lost value's timestamp, and a comm
 ## The details that matter
 
 - A lender takes from its own log only what is committed. A deposed leader may have given the same timestamp to another value.
+- A lender that is behind may have lost values of its own, which its log needs. It borrows those first. The first version did not, and an outside test of it lost half of the keys.
 - Only each key's newest version is borrowed. Replicas collect history at different times, so a loss there would often find no lender, and would put sound keys in doubt.
 - A key that nobody can lend gets an older replica's value, or none, and its span may lack writes from any time. Up to 16 in a range are listed one by one. More get one span, whose other keys are kept.
 - A replica for which another does as well is passed over first, so nothing is carried while a whole one is left.
@@ -29,3 +30,5 @@ Only the last was built. The tables keep each lost value's timestamp, and a comm
 ## What is left
 
 A replica that is behind cannot pass a merge whose right log was freed. It can still lend a lost value, so a bad page of a value file now costs nothing there. A bad page of a table still gives older values, which is the known issue `salvage-behind-a-merge`.
+
+A lender whose log needs a value that is lost on every replica lends nothing from there on.

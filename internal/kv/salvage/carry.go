@@ -36,6 +36,8 @@ type carrier struct {
 	survivors []*Survivor
 	// lenders are the sources that may stand in for lost values.
 	lenders func() []*Source
+	// forLender is set while it fetches what a lender borrows.
+	forLender bool
 }
 
 // request addresses one to a store.

@@ -28,15 +28,19 @@ func (h *Hole) Span() keys.Span { return keys.Span{Start: h.Start, End: h.End} }
 // The plan is exact if all the survivors have ended, and otherwise only a forecast.
 func Plan(survivors []*Survivor, unreadable []*Source) []*Source {
 	d := damage{survivors: catchUp(survivors, unreadable), found: map[replicaID][]*Source{}, fillers: map[string]*keys.Map[*Source]{}}
+	var stores []uint64
 	byStore := map[uint64][]replicaID{}
 	for _, u := range unreadable {
-		if !u.Tail {
-			d.found[u.replica()], byStore[u.Store] = append(d.found[u.replica()], u), append(byStore[u.Store], u.replica())
+		if u.Tail {
+			continue
+		} else if byStore[u.Store] == nil {
+			stores = append(stores, u.Store)
 		}
+		d.found[u.replica()], byStore[u.Store] = append(d.found[u.replica()], u), append(byStore[u.Store], u.replica())
 	}
 	// A store's damaged replicas are judged together, since each judgment goes through all the ranges.
 	best, spared := bestOffers(d.survivors, nil), map[replicaID]bool{}
-	for _, store := range slices.Sorted(maps.Keys(byStore)) {
+	for _, store := range stores {
 		without := maps.Clone(spared)
 		for _, id := range byStore[store] {
 			without[id] = true

@@ -55,7 +55,7 @@ func (d Disk) Examine(ctx context.Context, req *Request) (*Response, error) {
 	} else if req.Losses != nil {
 		return d.losses(req.Losses.Span())
 	} else if len(req.Lost) > 0 && len(req.Parts) == 1 {
-		return d.lend(req.Parts[0].Source, req.Lost)
+		return d.lend(req.Parts[0].Source, req.Lost, req.Values)
 	}
 	response := &Response{}
 	for i, p := range req.Parts {

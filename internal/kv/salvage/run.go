@@ -78,7 +78,7 @@ func Run(survivors []*Survivor, stores Stores) (*Result, error) {
 			lending = true
 		}
 		r = Forecast(survivors, r.Unreadable)
-		err = r.carryOut(survivors, carrier{stores, survivors, sync.OnceValue(func() []*Source { return lenders(survivors, r.Unreadable) })})
+		err = r.carryOut(survivors, carrier{stores: stores, survivors: survivors, lenders: sync.OnceValue(func() []*Source { return lenders(survivors, r.Unreadable) })})
 	}
 	return r, err
 }

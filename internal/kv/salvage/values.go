@@ -2,9 +2,12 @@ package salvage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -73,19 +76,35 @@ func (c carrier) borrow(store uint64, span *Hole) ([]*Value, error) {
 		if len(wanted) == 0 {
 			continue
 		}
-		responses, err := c.Examine([]*Request{c.request(lender.Store, &Request{Parts: []*Part{{Source: lender}}, Lost: wanted})})
+		lent, err := c.askLender(lender, wanted)
 		if err != nil {
 			return nil, err
-		} else if len(responses[0].Values) != len(wanted) {
+		} else if len(lent) != len(wanted) {
 			return nil, fmt.Errorf("store %d runs an earlier release, which cannot lend what store %d has lost: start it with this one", lender.Store, store)
 		}
-		for i, lent := range responses[0].Values {
+		for i, lent := range lent {
 			if lent.Timestamp > wanted[i].Timestamp {
 				wanted[i].set(lent.version())
 			}
 		}
 	}
 	return values, nil
+}
+
+// askLender returns what a source has for some lost values. If its own losses stop its log, it borrows those, but not its lenders in turn.
+func (c carrier) askLender(lender *Source, wanted []*Value) ([]*Value, error) {
+	mayBorrow := !c.forLender
+	c.forLender, lender = true, proto.CloneOf(lender)
+	for {
+		responses, err := c.Examine([]*Request{c.request(lender.Store, &Request{Parts: []*Part{{Source: lender}}, Lost: wanted})})
+		if err != nil {
+			return nil, err
+		} else if stuck := responses[0].Unreadable; mayBorrow && len(stuck) > 0 && stuck[0].Values {
+			lender.Borrows = append(lender.Borrows, &Hole{Start: stuck[0].Start, End: stuck[0].End})
+			continue
+		}
+		return responses[0].Values, nil
+	}
 }
 
 // losses answers with the keys of a span whose newest values are lost.
@@ -101,23 +120,26 @@ func (d Disk) losses(span keys.Span) (*Response, error) {
 }
 
 // lend answers with each key's last version up to the lost one. Of the tail it takes only what is committed, as far as that can be applied.
-func (d Disk) lend(s *Source, lost []*Value) (*Response, error) {
-	applied, replayed := d.Engine.NewBatch(), d.Engine.NewBatch()
+func (d Disk) lend(s *Source, lost, borrowed []*Value) (*Response, error) {
+	applied := d.Engine.NewBatch()
 	var closed int64
 	var tombstones mvcc.Tombstones
-	_, err := d.Replay(replayed, s, func(index uint64, entry *wire.Writes, data *eval.State) {
+	replayed, _, err := d.replay(s, borrowed, func(index uint64, entry *wire.Writes, data *eval.State) {
 		if entry == nil || index <= s.Committed && exact(s.Recipes) {
 			closed, tombstones = data.Closed, data.Tombstones
 		}
 	})
 	response := &Response{}
+	if stuck, ok := errors.AsType[*Stuck](err); ok && d.IsDamage(err) {
+		response.Unreadable, err = d.stuck(s, stuck)
+	}
 	for _, v := range lost {
 		if err != nil && !d.IsDamage(err) {
 			break
 		}
 		var found mvcc.Version
-		found, err = applied.Get(v.Key, v.LostAt, mvcc.Tombstones{})
-		if err == nil && found.Timestamp != v.LostAt {
+		found, err = applied.Exactly(v.Key, v.LostAt)
+		if d.IsDamage(err) || err == nil && found.Timestamp != v.LostAt {
 			found, err = replayed.Get(v.Key, min(v.LostAt, closed), tombstones)
 		}
 		lent := &Value{}

@@ -22,7 +22,7 @@ func TestOnlyCommittedValuesAreLent(t *testing.T) {
 	applied := engine.NewBatch()
 	put(applied, 1)
 	must(t, applied.Commit())
-	disk := Disk{Engine: engine, Replay: func(b *mvcc.Batch, _ *Source, visit Visitor) (*eval.State, error) {
+	disk := Disk{Engine: engine, IsDamage: func(error) bool { return false }, Replay: func(b *mvcc.Batch, _ *Source, visit Visitor) (*eval.State, error) {
 		visit(1, nil, &eval.State{Closed: 1})
 		for at := int64(2); at <= 3; at++ {
 			put(b, at)

@@ -77,6 +77,16 @@ func (b *Batch) GoRoundLosses(span keys.Span) {
 	}
 }
 
+// Exactly returns a key's version of a timestamp, or the zero Version. Unlike Get, it reads no other, which may be lost.
+func (b *Batch) Exactly(key []byte, timestamp int64) (found Version, _ error) {
+	err := b.eachVersion(key, timestamp-1, timestamp, func(v Version) bool {
+		found = v
+		found.Value = bytes.Clone(v.Value)
+		return false
+	})
+	return found, err
+}
+
 // Missed returns those keys, in order. What the batch has made of them means nothing.
 func (b *Batch) Missed() []string { return slices.Sorted(maps.Keys(b.missed)) }
 
