@@ -49,7 +49,7 @@ func (n *Node) placeLog(copied bool) (lock io.Closer, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if n.cfg.LogDir != "" && !n.inLogDir(target) {
+	if n.cfg.LogDir != "" && !sameFile(filepath.Dir(target), n.cfg.LogDir) {
 		return nil, fmt.Errorf("its log is %s, which is not in --log-dir %s: %s", target, n.cfg.LogDir, relink(link))
 	}
 	if lock, err = n.cfg.FS.Lock(filepath.Join(target, lockFile)); err != nil && !errors.As(err, new(*fs.PathError)) {
@@ -57,7 +57,7 @@ func (n *Node) placeLog(copied bool) (lock io.Closer, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := n.claimLog(target, copied); err != nil {
+	if err := claimLog(&n.cfg, target, copied); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
@@ -71,22 +71,23 @@ func relink(link string) string {
 const ownerFile = "OWNER"
 
 // claimLog keeps a copy of a data folder, whose link is its original's, from writing to the original's log.
-func (n *Node) claimLog(log string, copied bool) error {
-	own, err := filepath.Abs(n.cfg.Dir)
+func claimLog(cfg *Config, log string, copied bool) error {
+	own, err := filepath.Abs(cfg.Dir)
 	if err != nil {
 		return err
 	}
+	link := logLink(filepath.Join(cfg.Dir, storeFolder))
 	noted, _ := os.ReadFile(filepath.Join(log, ownerFile)) // a log of release 0.4 has none
 	switch owner := string(noted); {
 	case owner == own:
 		return nil
-	case owner == "" && copied && n.cfg.LogDir == "":
-		return fmt.Errorf("it is a copy, and its log, %s, may be the original's: give --log-dir; %s", log, relink(logLink(n.path(storeFolder))))
+	case owner == "" && copied && cfg.LogDir == "":
+		return fmt.Errorf("it is a copy, and its log, %s, may be the original's: give --log-dir; %s", log, relink(link))
 	case owner != "" && !sameFile(owner, own) && sameFile(logLink(filepath.Join(owner, storeFolder)), log):
-		return fmt.Errorf("its log, %s, is that of the data folder %s: if this one replaces that, empty that one; %s", log, owner, relink(logLink(n.path(storeFolder))))
+		return fmt.Errorf("its log, %s, is that of the data folder %s: if this one replaces that, empty that one; %s", log, owner, relink(link))
 	}
 	if err := os.WriteFile(filepath.Join(log, ownerFile), []byte(own), 0o600); err != nil { // a full disk must not keep the store shut
-		n.cfg.Logger.Warn("cannot note whose log this is", "err", err)
+		cfg.Logger.Warn("cannot note whose log this is", "err", err)
 	}
 	return nil
 }
@@ -116,13 +117,11 @@ func (n *Node) linkNewLog(link string) (target string, err error) {
 	return target, diskfile.SyncDir(n.cfg.FS, filepath.Dir(link)) // or one could leave a state with no link
 }
 
-func (n *Node) inLogDir(path string) bool { return sameFile(filepath.Dir(path), n.cfg.LogDir) }
-
 // withItsLog runs remove on a store that is no longer used, and then deletes the log that it had in --log-dir.
 func (n *Node) withItsLog(storeDir string, remove func() error) error {
 	target, _ := os.Readlink(logLink(storeDir))
 	present, _ := os.Readlink(logLink(n.path(storeFolder)))
-	if err := remove(); err != nil || target == "" || !n.inLogDir(target) || target == present && storeDir != n.path(storeFolder) {
+	if err := remove(); err != nil || target == "" || !sameFile(filepath.Dir(target), n.cfg.LogDir) || target == present && storeDir != n.path(storeFolder) {
 		return err
 	}
 	return os.RemoveAll(target)
