@@ -21,8 +21,9 @@ type followingJob struct {
 	Error     string
 }
 
+// followingJob is zero until the node that is asked has heard of the job.
 func (s shell) followingJob() followingJob {
-	return decode[struct{ Backups []followingJob }](s, "backups", "status").Backups[0]
+	return append(decode[struct{ Backups []followingJob }](s, "cluster", "status").Backups, followingJob{})[0]
 }
 
 func TestIdleClusterWritesAlmostNoBackups(t *testing.T) {

@@ -239,19 +239,20 @@ func TestRunOutlastsTheHistory(t *testing.T) {
 	f.holds("j/", rows[:998], []string{"j/998=new", "j/z=new"})
 }
 
-// A part has three pieces, and the history is collected between any two.
+// The part has two pieces. The rate puts 17 s between them, which the shortest history does not last.
 func TestRunSlowerThanTheHistoryEnds(t *testing.T) {
 	f := start(t, func(s *settings.Settings) { s.HistoryKeep = time.Second })
-	rows := numbered("j/%04d=v", 8200)
+	rows := numbered("j/%04d=v", 4100)
 	f.put(rows...)
 	ctx, stop := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		for value := make([]byte, 256<<10); sleep.For(ctx, 50*time.Millisecond); {
-			_, _ = f.c.Put(ctx, []byte("k"), value) // the last is cut off
+		for value := make([]byte, 1<<20); sleep.For(ctx, 500*time.Millisecond); {
+			_, _ = f.c.Put(ctx, []byte("k"), value) // the last are cut off
+			_, _ = f.c.Delete(ctx, []byte("k"))
 		}
 	})
-	_, err := archive.Run{Client: f.c, Place: f.place, Prefix: []byte("j/"), Rate: 1500}.Do(ctx)
+	_, err := archive.Run{Client: f.c, Place: f.place, Prefix: []byte("j/"), Rate: 240}.Do(ctx)
 	stop()
 	writer.Wait()
 	f.must(err)
