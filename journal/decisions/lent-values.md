@@ -23,6 +23,7 @@ Only the last was built. The tables keep each lost value's timestamp, and a comm
 - A lender that is behind may have lost values of its own, which its log needs. It borrows those first. The first version did not, and an outside test of it lost half of the keys.
 - Only each key's newest version is borrowed. Replicas collect history at different times, so a loss there would often find no lender, and would put sound keys in doubt.
 - A key that nobody can lend gets an older replica's value, or none, and its span may lack writes from any time. Up to 16 in a range are listed one by one. More get one span, whose other keys are kept.
+- Every part of a request is replayed before the store answers, so a round finds all the logs that are stuck. The first version found one a round, and 256 ranges that died under load had not ended after 140 s. They now take 19 s, on crowded cores.
 - A replica for which another does as well is passed over first, so nothing is carried while a whole one is left.
 - The command fetches the values again for each request, and keeps none. So its memory follows one file of the salvage, however much is lost.
 - A put with no condition does not depend on the value that it replaces. So a key whose log ends with one keeps that, even if nobody can lend.
@@ -32,3 +33,4 @@ Only the last was built. The tables keep each lost value's timestamp, and a comm
 A replica that is behind cannot pass a merge whose right log was freed. It can still lend a lost value, so a bad page of a value file now costs nothing there. A bad page of a table still gives older values, which is the known issue `salvage-behind-a-merge`.
 
 A lender whose log needs a value that is lost on every replica lends nothing from there on.
+A lost value that an applied entry of the log still has is not used, since an entry does not say which timestamp it gave.

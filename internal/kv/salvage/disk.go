@@ -58,39 +58,48 @@ func (d Disk) Examine(ctx context.Context, req *Request) (*Response, error) {
 		return d.lend(req.Parts[0].Source, req.Lost, req.Values)
 	}
 	response := &Response{}
-	for i, p := range req.Parts {
+	var sound []*Part
+	var failure error
+	for _, p := range req.Parts { // all of them, or each that fails would cost the salvage a round
 		found, err := d.examine(p.Source, req)
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return d.failed(req.Parts[i:], err)
+		err = errors.Join(err, ctx.Err())
+		if err == nil {
+			response.Sessions, sound = append(response.Sessions, found), append(sound, p)
+			continue
 		}
-		response.Sessions = append(response.Sessions, found)
+		failure = err
+		damage, err := d.damageOf(p.Source, failure)
+		if err != nil {
+			return nil, err
+		}
+		response.Unreadable = append(response.Unreadable, damage...)
+	}
+	if failure != nil {
+		return d.withDamageOf(sound, response.Unreadable, failure)
 	}
 	return response, nil
 }
 
-// failed answers with what is damaged of the first part, so that the rest can be taken, and other sources tried.
-// It looks through the later parts too, or each would cost the salvage a round.
-func (d Disk) failed(parts []*Part, failure error) (*Response, error) {
+// damageOf returns what is damaged of a source that has failed, so that the rest can be taken, and other sources tried.
+func (d Disk) damageOf(s *Source, failure error) ([]*Source, error) {
 	if !d.IsDamage(failure) {
 		return nil, failure
+	} else if stuck, ok := errors.AsType[*Stuck](failure); ok {
+		return d.stuck(s, stuck)
 	}
-	s, response := parts[0].Source, &Response{}
-	stuck, isStuck := errors.AsType[*Stuck](failure)
-	var err error
-	if isStuck {
-		response.Unreadable, err = d.stuck(s, stuck)
-	} else {
-		response.Unreadable, err = d.unreadable(s, failure, true)
-	}
-	for _, p := range parts[1:] {
+	return d.unreadable(s, failure, true)
+}
+
+// withDamageOf answers with the damage that was found, and with any in the data of other parts, which a later round would meet.
+func (d Disk) withDamageOf(others []*Part, found []*Source, failure error) (*Response, error) {
+	for _, p := range others {
+		more, err := d.unreadable(p.Source, failure, false)
 		if err != nil {
-			break
+			return nil, err
 		}
-		var more []*Source
-		more, err = d.unreadable(p.Source, failure, false)
-		response.Unreadable = append(response.Unreadable, more...)
+		found = append(found, more...)
 	}
-	return response, err
+	return &Response{Unreadable: found}, nil
 }
 
 // unreadable returns the damage in a source that it does not allow for yet. One that has failed always has some.
@@ -170,7 +179,11 @@ func (d Disk) Export(ctx context.Context, req *Request, to backup.Bucket) (*Resp
 	if errors.Is(err, fs.ErrExist) { // an interrupted run has just finished it
 		_, err = backup.ReadIndex(ctx, to, name)
 	} else if err != nil && len(rest) > 0 {
-		return d.failed(rest, err)
+		damage, failed := d.damageOf(rest[0].Source, err)
+		if failed != nil {
+			return nil, failed
+		}
+		return d.withDamageOf(rest[1:], damage, err)
 	}
 	return &Response{File: name}, err
 }

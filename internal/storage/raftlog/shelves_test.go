@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/seamkv/seam/internal/storage/logparity"
@@ -305,10 +307,36 @@ func TestOnlyAnExactCountProvesThatACopyFailed(t *testing.T) {
 	s, synced := c.segments[1], c.Sequence()
 	clear(im[c.segmentPath(s.number)][s.shelfFor(synced+1):][:s.shelfBytes()])
 	for count, want := range map[uint64]error{0: ErrCorrupt, synced - 1: ErrCorrupt, synced + 1: ErrCorrupt, synced: nil} {
-		if _, _, err := Prove(im.disk(t), "log", "mark", nil, func(uint64) uint64 { return count }); !errors.Is(err, want) {
-			t.Errorf("with %d syncs counted of %d, the proof gives %v", count, synced, err)
+		counted := func(uint64) uint64 { return count }
+		_, _, proof := Prove(im.disk(t), "log", "mark", nil, counted)
+		if _, err := Open(im.disk(t), "log", Options{MarkPath: "mark", Counted: counted}); !errors.Is(err, want) || !errors.Is(proof, want) {
+			t.Errorf("with %d syncs counted of %d, opening gives %v, and the proof %v", count, synced, err, proof)
 		}
 	}
+}
+
+// The last frame must be rebuilt from its copy, and then marked. The power is cut before each operation of that, and takes some of what is unsynced.
+func TestPowerCutWhileALogWithShelvesOpens(t *testing.T) {
+	im, c := saved(t, 100, 100, 100, 5000, 9000)
+	s, want := c.segments[1], c.Range(1).LastIndex()
+	clear(im[c.segmentPath(s.number)][s.offset(c.end.Load())-9000:])
+	disk, cuts := vfs.NewCrashableMem(), 0
+	_, err := vfs.Clone(im.disk(t), disk, "", "", vfs.CloneSync)
+	must(t, err)
+	cut := func(errorfs.Op) error {
+		for _, kept := range []int{0, 50, 100} {
+			cuts++
+			after, err := openAsStore(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: rand.New(rand.NewPCG(1, uint64(cuts)))}))
+			if must(t, err); after.Range(1).LastIndex() != want {
+				t.Fatalf("after cut %d it has %d entries of %d", cuts, after.Range(1).LastIndex(), want)
+			}
+			must(t, verify(after.Range(1)))
+		}
+		return nil
+	}
+	l, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(cut)), "log", Options{MarkPath: "mark", SegmentBytes: 512 << 10})
+	must(t, err)
+	must(t, errors.Join(l.Adopt(), l.Maintain(), cut(errorfs.Op{})))
 }
 
 // The log begins as release 0.4 left it. Whatever a power cut makes of the pages of a frame, it opens with all that came before.

@@ -1,6 +1,7 @@
 package baselines
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -170,7 +171,7 @@ func testSalvaged(t *testing.T, archive string) {
 			c := open(t, dir)
 			c.WaitHealthy()
 			requireRecords(t, c)
-			seam(t, c, `1[35] doubtful spans`, "doubt", "report")
+			seam(t, c, cmp.Or(map[string]string{"a7c05e38": "15"}[path.Dir(archive)], "13")+" doubtful spans", "doubt", "report")
 			db, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
 			must(t, err)
 			defer db.Close()

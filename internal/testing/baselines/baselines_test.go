@@ -251,7 +251,7 @@ var crashEvery = flag.Int("crash-every", 131, "cut the power at every so many st
 func TestPowerCutDuringAnUpgradeIsHarmless(t *testing.T) {
 	const steps = 600
 	for step := *crashEvery / 2; step < steps; step += *crashEvery {
-		for _, archive := range []string{archives[step/2%2].name, []string{"ef3e152a/spans", "0ef29376/unfinished", "a7c05e38/spans"}[step/2%3]} {
+		for _, archive := range []string{archives[step/2%2].name, []string{"ef3e152a/spans", "0ef29376/unfinished"}[step/2%2], "a7c05e38/spans"} {
 			t.Run(fmt.Sprint(archive, "/", step), func(t *testing.T) { cutPowerDuringAnUpgrade(t, archive, step) })
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/local"
@@ -56,6 +57,7 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 		func() error { harm(nodes[2]); return nil },
 		replace(nodes[2], later), replace(nodes[3], later),
 		func() error { return r.expectVersion(version.Newest - 1) }, r.tryGuards,
+		func() error { return r.tryToRevive(client.ErrRefused) },
 		replace(nodes[0], earlier),
 		func() error {
 			err := r.seam(r.ctx, nil, "upgrade")
@@ -68,6 +70,7 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return r.seam(r.ctx, nil, "upgrade")
 		},
 		func() error { return r.expectVersion(version.Newest) },
+		func() error { return r.tryToRevive(nil) },
 		r.tryGuards,
 		func() error { return errors.Join(nodes[1].Stop(r.ctx), r.expectTooOld(nodes[1], earlier)) },
 		replace(nodes[1], later),
@@ -93,6 +96,14 @@ func (r *run) tryGuards() error {
 		}
 	}
 	return nil
+}
+
+// tryToRevive puts a key with the version that it had before a delete, which the previous release could not apply.
+func (r *run) tryToRevive(want error) error {
+	return await(r.ctx, settleLimit, func(ctx context.Context) error {
+		_, err := r.goClients[0].Mutate(ctx, []byte("~revived"), &seampb.Mutation{Kind: seampb.Mutation_PUT, LeastVersion: 7})
+		return expect(errors.Is(err, want), "a put that revives a key got %v, and not %v", err, want)
+	})
 }
 
 // expectVersion requires it of every node, and a cluster that takes a write.

@@ -12,36 +12,36 @@ import (
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
 
-// copySpoiler fails one sync of a frame and its copy, once it is armed, and leaves the new sectors of both unreadable.
-type copySpoiler struct {
+// frameSpoiler fails one sync of a frame, once it is armed, and leaves its new sectors unreadable.
+type frameSpoiler struct {
 	*scarredDisk
 	armed atomic.Bool
 }
 
-type copiedFile struct {
+type spoiledFile struct {
 	vfs.File
-	disk     *copySpoiler
+	disk     *frameSpoiler
 	name     string
 	unsynced [][2]int64
 }
 
-func (d *copySpoiler) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+func (d *frameSpoiler) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := d.scarredDisk.OpenReadWrite(name, c, opts...)
 	if err != nil || !strings.Contains(name, "store/log/") {
 		return f, err
 	}
-	return &copiedFile{File: f, disk: d, name: name}, nil
+	return &spoiledFile{File: f, disk: d, name: name}, nil
 }
 
-func (f *copiedFile) WriteAt(p []byte, offset int64) (int, error) {
+func (f *spoiledFile) WriteAt(p []byte, offset int64) (int, error) {
 	f.unsynced = append(f.unsynced, [2]int64{(offset + 511) &^ 511, offset + int64(len(p))})
 	return f.File.WriteAt(p, offset)
 }
 
-func (f *copiedFile) SyncData() error {
+func (f *spoiledFile) SyncData() error {
 	writes := f.unsynced
 	f.unsynced = nil
-	if len(writes) != 2 || writes[0][1]-writes[0][0] < 1024 || !f.disk.armed.Swap(false) {
+	if len(writes) != 1 || writes[0][1]-writes[0][0] < 1024 || !f.disk.armed.Swap(false) {
 		return f.File.SyncData()
 	}
 	f.disk.locked(func() {
@@ -52,19 +52,14 @@ func (f *copiedFile) SyncData() error {
 	return syscall.EIO
 }
 
-func TestFailedWritesOfCopiesThatCannotBeReadBackCostNoStore(t *testing.T) {
+func TestFailedWritesOfEveryLogThatCannotBeReadBackCostNoStore(t *testing.T) {
 	t.Parallel()
-	var disks [3]copySpoiler
+	var disks [3]frameSpoiler
 	c := testcluster.Start(t, testcluster.Config{Nodes: len(disks), Prepare: func(i int, cfg *node.Config) {
 		disks[i].scarredDisk, cfg.FS = &scarredDisk{FS: vfs.Default}, &disks[i]
 	}})
 	c.WaitHealthy()
 	check, kv := write(t, c), connect(t, c.Endpoints(), nil)
-	// A new store's first two log files, of 1 MiB each, are older than its version and take no copies.
-	for range 40 {
-		_, err := kv.Put(t.Context(), []byte("k"), make([]byte, 64<<10))
-		must(t, err)
-	}
 	for i := range disks {
 		id := c.Node(i).StoreID()
 		disks[i].armed.Store(true)
