@@ -8,3 +8,6 @@ TypeScript judges the peer in its own handshake. Python's gRPC has no such hook.
 So it shakes hands once with the `ssl` module, judges the chain, and has gRPC trust **that very certificate** in place of the authority. That costs a second handshake for each connection, and only if the list has an entry.
 
 The tests are `test_a_revoked_node_is_not_trusted` and its twin in TypeScript.
+
+A test of this fix found that Python then reached no node if `ca.crt` was not a root, since `ssl` wants one unless it is told otherwise. TypeScript had always wanted one.
+Both now take any authority there, which `TestAuthorityNeedNotBeARoot` shows.

@@ -45,6 +45,7 @@ class Certificates:
         files = [ca.read_bytes(), key.read_bytes(), certificate.read_bytes()]
         if files != self.files:
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # the authority need not be a root
             context.load_verify_locations(ca)
             context.load_cert_chain(certificate, key)  # gRPC would only fail to connect
             context.set_alpn_protocols(["h2"])
@@ -64,7 +65,8 @@ class Certificates:
             chain = [each.public_bytes() for each in writer.get_extra_info("ssl_object")._sslobj.get_verified_chain()]
         finally:
             writer.transport.abort()
-        if any(entry.revokes(Identity.of(ssl.PEM_cert_to_DER_cert(each))) for each in chain[:-1] for entry in self.revoked):
+        links = [Identity.of(ssl.PEM_cert_to_DER_cert(each)) for each in chain]
+        if any(entry.revokes(link) for link in links if link is links[0] or link.issuer != link.subject for entry in self.revoked):
             raise ssl.CertificateError("the node's certificate was revoked")
         return chain[0].encode()
 

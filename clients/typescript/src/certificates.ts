@@ -40,15 +40,18 @@ export class Certificates {
     }
   }
 
-  /** Returns an error if a node's certificate is revoked, or one between that and the authority. */
+  /** Returns an error if a node's certificate is revoked, or one between that and the root. */
   vet(peer: DetailedPeerCertificate): Error | undefined {
-    for (let link = peer; link.issuerCertificate && link.issuerCertificate !== link; link = link.issuerCertificate) {
-      const certificate = new X509Certificate(link.raw);
-      if ([...this.revoked.values()].some((entry) => revokes(entry, certificate))) {
-        return new Error("the node's certificate was revoked");
-      }
+    const chain = [peer];
+    for (
+      let link = peer.issuerCertificate;
+      link && link.issuerCertificate !== link && !chain.includes(link);
+      link = link.issuerCertificate
+    ) {
+      chain.push(link);
     }
-    return undefined;
+    const isRevoked = (link: X509Certificate): boolean => [...this.revoked.values()].some((entry) => revokes(entry, link));
+    return chain.some(({ raw }) => isRevoked(new X509Certificate(raw))) ? new Error("the node's certificate was revoked") : undefined;
   }
 
   #readFiles(): void {
@@ -59,7 +62,8 @@ export class Certificates {
       throw new Error("a file is empty");
     }
     if (files !== this.#files) {
-      [this.context, this.#files] = [createSecureContext({ ca, key, cert }), files];
+      // The authority need not be a root.
+      [this.context, this.#files] = [createSecureContext({ ca, key, cert, allowPartialTrustChain: true }), files];
     }
   }
 
