@@ -625,3 +625,72 @@ Some of these were limits that the manual or the journal had admitted.
 | [The first archival had a node rewrite its whole store](reclaim-rewrote-the-store.md) | |
 | [On crowded cores a count of every range outlasts 2 s, while status sees nothing wrong](slow-count-beside-a-calm-status.md) | |
 | [A crowd of large scans got few answers, and status missed it](crowd-of-scans-read-in-vain.md) | |
+
+## Found since a7c05e38
+
+[The known issues](../../docs/known-issues.md) have those that are still open.
+
+- [A file of recipients lost one in silence](recipient-passed-over.md)
+- [An import of half an archive kept a key's older value](bug-import-keeps-an-older-life.md)
+- [The undo of a delete dropped a balance, and broke statements](bug-undo-drops-an-earlier-loss.md)
+- [An expired certificate kept its open connections](expired-kept-its-connections.md)
+- [A certificate of one day expired with no warning](one-day-certificate-never-due.md)
+- [A revoked certificate got in again](revocation-lapsed.md)
+- [One revocation shut everyone out](revocation-stopped-the-cluster.md)
+- [A certificate whose rights made no sense got more, and not less](senseless-rights.md)
+- [`Now` was below a payment that the client had just been told of](now-behind-a-status.md)
+- [A node that woke dated transactions before they were sent](old-words-set-the-clock-back.md)
+- [A power cut that tore two logs stopped the cluster for good](torn-copy-stopped-the-cluster.md)
+- [An older command salvaged half a payment](old-command-salvaged-half-a-payment.md)
+- [A salvage dropped keys that could be read, and crawled](salvage-dropped-readable-keys.md)
+- [After a rolling drain, a client never spread to most nodes again](bug-client-forgot-coordinators.md)
+- [Transfers spread over every node, and the cluster then could not carry them](bug-spreading-collapsed.md)
+- [A reader saw the audit trail among the events](events-showed-the-audit-trail.md)
+- [A full system keyspace dropped audit entries and stopped backups, in silence](full-system-keyspace.md)
+- [A private key went over the network in plain text](identity-sent-in-clear.md)
+- [Calls on cursors were not safe to repeat, or to deliver late](bug-late-calls-on-cursors.md)
+- [The packages dropped part of a request](bug-packages-drop-part-of-a-request.md)
+- [The recipes for holds moved money wrongly](bug-recipes-for-holds.md)
+- [The packages trusted a revoked node](bug-packages-ignore-revocations.md)
+- [The packages kept connections that could not serve](bug-packages-keep-dead-connections.md)
+- [A cursor outlived the restore that took its history](bug-cursor-outlives-a-restore.md)
+- [A scan of keys printed empty values](bug-keys-only-says-empty.md)
+- [A copy of a folder wrote to its original's log](copy-wrote-to-the-originals-log.md)
+- [A repeated salvage reported what the place did not have](repeated-salvage-claimed-success.md)
+- [A salvage of a standby kept half of a round](salvage-of-a-standby.md)
+- [A node that restarted amid transactions panicked](start-panicked.md)
+- [A backup succeeded on the disk beneath a lost mount](backup-on-a-lost-mount.md)
+- [An archival wrote clear text into a place that had just become encrypted](clear-archive-beside-an-encrypted-backup.md)
+- [A following backup stood still after a range was lost](following-backup-stood-still.md)
+- [A drill took the real cluster's place, with no command](job-ran-on-copied-folders.md)
+- [A restore gave a copy's data, beside a partial or an unreadable manifest](races-that-no-restore-saw.md)
+- [A restore and `verify` did not say what they had not seen](restore-and-verify-saw-too-little.md)
+- [A slow archival began its first part again for ever](slow-archival-never-ended.md)
+- [An upload took its own file for another's](upload-refused-its-own-file.md)
+- [`archive cat` gave an undone value, another ledger's keys, or nothing](archive-cat-misled.md)
+- [A request to S3 went unsigned while the file of credentials was rewritten](s3-request-went-unsigned.md)
+- [A cursor's feed changed its span as it resumed](bug-feed-changes-its-span.md)
+- [Requests were refused for the wrong reason](bug-requests-refused-within-their-limits.md)
+- [A new setting spoiled going back](bug-new-setting-spoiled-going-back.md)
+- [The console called a stale standby healthy](bug-console-knew-of-no-standby.md)
+- [Keys aged while a restore had them closed](bug-keys-aged-during-a-restore.md)
+- [One bad node stalled a standby](bug-one-node-stalled-a-standby.md)
+- [A clock decided whether `seam open` looked at the place](bug-open-went-by-a-clock.md)
+- [A standby granted a pin that could never be read](bug-pin-on-a-standby.md)
+- [An opened standby differed from its backup](bug-standby-differs-from-its-backup.md)
+- [A standby dropped its own settings](bug-standby-dropped-its-own-settings.md)
+- [A standby lacked the audit entries of an outage](bug-standby-lacked-an-outages-audit.md)
+- [`seam open` was silent beside a lost range](bug-open-was-silent-beside-a-lost-range.md)
+- [Over links of 100 ms, sessions were lost and scans starved](bug-far-links-lost-sessions.md)
+- [Two sessions each held what the other needed for a line](bug-guesses-deadlocked.md)
+- [A transaction near several limits ended its session again and again](bug-large-commit-never-ended.md)
+- [A transaction with no request ID was refused for its reads](bug-reads-refused-without-an-id.md)
+- [A transaction with a span starved behind statement lines](bug-span-starved-behind-lines.md)
+- [A transaction with a span starved beside add locks](bug-span-starved-beside-add-locks.md)
+- [A payment with a statement line guessed wrong for ever](bug-statement-line-starved.md)
+- [Over long links, transfers kept failing on idle nodes](bug-window-stayed-narrow.md)
+- [`seam check` exited 0 with replicas unchecked](check-passed-unchecked-replicas.md)
+- [Transactions within the limits were refused](refused-within-the-limits.md)
+- [Three setups that the manual warns of gave no sign](three-unguarded-setups.md)
+- [A zone with a carriage return counted as another](zone-with-a-blank.md)
+- [Between two clocks, the time stood still and nobody knew](time-lost-between-two-clocks.md)
