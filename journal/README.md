@@ -45,6 +45,8 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [a-node-coordinates](decisions/a-node-coordinates.md) | How does any language make a safe payment, and what did that cost the Go client? |
 | [exactly-once](decisions/exactly-once.md) | How does a retried write apply once, without a record for every write? |
 | [request-ids](decisions/request-ids.md) | When is a request ID forgotten, and what bounds one key's records? |
+| [how-many-coordinators](decisions/how-many-coordinators.md) | How many nodes should coordinate, so that spreading never costs capacity? |
+| [fairness](decisions/fairness.md) | What one rule keeps every kind of transaction from starving? |
 
 ## Disks that return, fail or lie
 
@@ -61,6 +63,9 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [damaged-disks](decisions/damaged-disks.md) | How does a store tell a hole or a lost tail from a power cut, and who may outvote whom? |
 | [halting](decisions/halting.md) | What does a replica do with an entry that it cannot apply? |
 | [looking-after-itself](decisions/looking-after-itself.md) | What does a range do by itself about a wrong replica, a full disk, or a learner that stalls? |
+| [two-syncs-again](decisions/two-syncs-again.md) | Why does the log take two syncs again? |
+| [keepers](decisions/keepers.md) | Which keepers should a clean stop take? It is only a model so far. |
+| [successors](decisions/successors.md) | Can a successor vote before it has data, in place of the early drop? It is only a model so far. |
 
 ## Access and hostile callers
 
@@ -75,6 +80,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [encryption](decisions/encryption.md) | How are backups encrypted, if the nodes must check them and have no key? |
 | [strangers](decisions/strangers.md) | What can somebody without a certificate make a node do? |
 | [crowds](decisions/crowds.md) | Who is served when a crowd asks for more than fits in memory? |
+| [revocations](decisions/revocations.md) | Where do revocations live, and what does an entry mean? |
 
 ## Time, history and upgrades
 
@@ -104,6 +110,10 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [salvage](decisions/salvage.md) | How is a cluster ended without a quorum, and what can be said of what is left? |
 | [standby](decisions/standby.md) | How does a second cluster keep up with a backup, and open at a whole time even if the place is lost? |
 | [restore](decisions/restore.md) | How are files loaded into a cluster that must serve nothing half loaded, and how long does it take? |
+| [one-history-by-names](decisions/one-history-by-names.md) | How do a place's names alone show that it has one history? |
+| [replaced-cluster](decisions/replaced-cluster.md) | How is the old cluster stopped after a failover, and never by a rehearsal? |
+| [lent-values](decisions/lent-values.md) | What does a salvage do about a lost value file? |
+| [undo](decisions/undo.md) | How does the undo of a delete give back a working account? |
 
 ## Speed
 

@@ -104,7 +104,7 @@ func (n *Node) makeClient() (err error) {
 	counts := &n.server.Metrics().Transactions
 	counts.Logger, counts.SlowAfter = n.cfg.Logger, n.slowAfter
 	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now, Meter: counts, NoteKeys: n.server.NoteKeys,
-		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf, Version: n.clusterVersion,
+		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf,
 		SpreadFrom: n.spreadFrom, TimeBounds: n.timeBounds,
 	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })

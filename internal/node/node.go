@@ -163,7 +163,7 @@ func (n *Node) listen() (err error) {
 	plan.Connections = min(plan.Connections, int(socket.MaxDescriptors()/2))
 	n.server = server.New(server.Config{
 		Addr: n.addr, Directory: n.directory, Memory: plan, Audit: n.audit, System: n.systemStatus,
-		Certs: n.certs, LatestTime: n.latestTime, Version: n.clusterVersion,
+		Certs: n.certs, LatestTime: n.latestTime,
 		Logger: n.cfg.Logger, History: n.history, Relay: n.relay, Gather: n.gather, Closed: n.closedForRestore, Coordinate: n.coordinate, Prove: n.prove, Behind: n.behind,
 		Disk: func() (total, free int64) {
 			usage := n.disk.get()

@@ -20,7 +20,6 @@ import (
 	"github.com/seamkv/seam/internal/base/memory"
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/base/sleep"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/kv/arena"
 	"github.com/seamkv/seam/internal/membership"
@@ -71,8 +70,6 @@ type Config struct {
 	// Certs is nil on an insecure node, where everyone is an admin.
 	Certs  *certs.Source
 	Logger *slog.Logger
-	// Version is the cluster's, or 0.
-	Version func() version.Version
 	// History is the node's.
 	History *history.History
 	// Audit, if set, returns the keeper of the audit trail.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/serve/meter"
 	"github.com/seamkv/seam/internal/txn/coordinator"
@@ -40,8 +39,6 @@ type Config struct {
 	// Addresses lists the stores, and AddressOf gives that of one, or "".
 	Addresses func() []*seampb.Address
 	AddressOf func(store uint64) string
-	// Version is the cluster's, or 0 if the node does not know it yet.
-	Version func() version.Version
 	// SpreadFrom is the setting txn.spread-from.
 	SpreadFrom func() int64
 	// TimeBounds, unless it is nil, gives the cluster's time and the latest that the true time may be.

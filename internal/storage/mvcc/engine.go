@@ -56,7 +56,7 @@ type Options struct {
 	// Uncached lets a simulation say, in place of the kernel, that reading a key would wait for the disk.
 	Uncached func(key []byte) bool
 
-	// ValuesInTables, while it returns true, keeps flushes from writing value files, which earlier releases cannot read.
+	// ValuesInTables, while it returns true, keeps flushes from writing value files. It lets tests make tables as release 0.3 did, which stores still hold.
 	ValuesInTables func() bool
 	// ApartFrom, unless it is 0, is the size from which a version goes to a value file. It is for simulations, whose values are tiny.
 	ApartFrom int

@@ -10,7 +10,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/client"
-	"github.com/seamkv/seam/internal/base/version"
 	impl "github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/serve/transactions"
 	"github.com/seamkv/seam/internal/testing/checker"
@@ -102,7 +101,6 @@ func (r *run) coordinateAndDie(op checker.Op, writes int) *checker.Op {
 		SpreadFrom: func() int64 { return spreadFrom },
 		Outranked:  func() bool { return false },
 		Addresses:  func() []*seampb.Address { return nil },
-		Version:    func() version.Version { return version.Newest },
 	})
 	go service.Run(life)
 	caller, err := impl.NewInside(impl.Host{Local: alone{service: service, now: c.Now}}, client.Config{})
