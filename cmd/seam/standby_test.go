@@ -12,6 +12,7 @@ import (
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/admin"
 	"github.com/seamkv/seam/internal/ops/local"
+	"github.com/seamkv/seam/internal/ops/local/localtest"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
 )
@@ -268,4 +269,24 @@ func TestRestoreEndsEarlierPinsAndMayStopTheOldCluster(t *testing.T) {
 	}
 	_, err := os.Stat(mark)
 	must(t, err)
+}
+
+// A node asks the ranges with its own certificate, both to compare them and before it grants a pin.
+func TestStandbyWithTLSIsComparedAndThenGrantsPinsAtEveryNode(t *testing.T) {
+	t.Parallel()
+	certs, dir := t.TempDir(), t.TempDir()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	s.ok("put", "a", "1")
+	newShell(t).ok("certs", "--dir", certs, "localhost")
+	nodes := localtest.Start(t, local.Config{Nodes: 3, Certs: certs}).Endpoints()
+	next := newShell(t, "SEAM_CERTS="+certs, "SEAM_ENDPOINTS="+strings.Join(nodes, ","))
+	next.followTo(dir, s.backup(dir).Timestamp)
+	s.ok("backup", "stop", dir)
+	s.ok("put", "b", "2")
+	s.backup(dir)
+	next.ok("open")
+	next.prints(s.ok("export", "a", "z"), "export", "a", "z")
+	for _, node := range nodes {
+		next.ok("pin", "create", node, "--ttl", "1h", "--endpoints", node)
+	}
 }

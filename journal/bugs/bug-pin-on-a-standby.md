@@ -9,3 +9,5 @@
 **The fix.** A cluster that is being loaded refuses a pin, and a restore ends those from before it.
 
 **The test.** `TestWhatAnOperatorSetsOrEndsOnAStandbyPrevails` and `TestRestoreEndsEarlierPinsAndMayStopTheOldCluster`.
+
+**What the fix broke.** An outside test of it found that with TLS only the first range's leader granted a pin, since a node's certificate could not ask a range for its phase. It now may (`TestStandbyWithTLSIsComparedAndThenGrantsPinsAtEveryNode`).

@@ -38,7 +38,7 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 		return errRangeOp
 	case req.Read.GetChanges().GetRecords() && !inside:
 		return errRecords
-	case changesRange(op) && g.Role != certs.Admin:
+	case changesRange(op) && g.Role != certs.Admin && !(inside && asksPhase(op)):
 		return errRangeOp
 	case req.Mixed():
 		return errAmbiguous
@@ -60,6 +60,10 @@ func permit(g *certs.Grant, req *seampb.Request) error {
 
 func changesRange(op *seampb.RangeOp) bool {
 	return op.GetKind() != seampb.RangeOp_DESCRIBE && op.GetKind() != seampb.RangeOp_LOCKS
+}
+
+func asksPhase(op *seampb.RangeOp) bool {
+	return op.Kind == seampb.RangeOp_RESTORE && op.Restore == nil
 }
 
 // isAction reports whether a request is logged as an admin's. A restore takes each
