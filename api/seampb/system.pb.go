@@ -502,7 +502,9 @@ type AuditTrailResponse struct {
 	// Oldest first.
 	Entries []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The addresses of the nodes that did not answer. Their last entries may be missing.
-	Silent        []string `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`
+	Silent []string `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`
+	// Why the node's own last entries are missing, if they are.
+	Unwritten     string `protobuf:"bytes,3,opt,name=unwritten,proto3" json:"unwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *AuditTrailResponse) GetSilent() []string {
 		return x.Silent
 	}
 	return nil
+}
+
+func (x *AuditTrailResponse) GetUnwritten() string {
+	if x != nil {
+		return x.Unwritten
+	}
+	return ""
 }
 
 type ImportRequest struct {
@@ -647,10 +656,11 @@ const file_api_seampb_system_proto_rawDesc = "" +
 	"\x0eDropPinRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x13\n" +
-	"\x11AuditTrailRequest\"[\n" +
+	"\x11AuditTrailRequest\"y\n" +
 	"\x12AuditTrailResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.seam.v1.AuditEntryR\aentries\x12\x16\n" +
-	"\x06silent\x18\x02 \x03(\tR\x06silent\"p\n" +
+	"\x06silent\x18\x02 \x03(\tR\x06silent\x12\x1c\n" +
+	"\tunwritten\x18\x03 \x01(\tR\tunwritten\"p\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12/\n" +
 	"\arecords\x18\x02 \x03(\v2\x15.seam.v1.SystemRecordR\arecords\x12\x18\n" +

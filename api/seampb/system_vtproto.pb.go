@@ -221,6 +221,7 @@ func (m *AuditTrailResponse) CloneVT() *AuditTrailResponse {
 		return (*AuditTrailResponse)(nil)
 	}
 	r := new(AuditTrailResponse)
+	r.Unwritten = m.Unwritten
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*AuditEntry, len(rhs))
 		for k, v := range rhs {
@@ -510,6 +511,9 @@ func (this *AuditTrailResponse) EqualVT(that *AuditTrailResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Unwritten != that.Unwritten {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1005,6 +1009,13 @@ func (m *AuditTrailResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unwritten) > 0 {
+		i -= len(m.Unwritten)
+		copy(dAtA[i:], m.Unwritten)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unwritten)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Silent) > 0 {
 		for iNdEx := len(m.Silent) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Silent[iNdEx])
@@ -1264,6 +1275,10 @@ func (m *AuditTrailResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Unwritten)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2260,6 +2275,38 @@ func (m *AuditTrailResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Silent = append(m.Silent, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwritten", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unwritten = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3379,6 +3426,42 @@ func (m *AuditTrailResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Silent = append(m.Silent, stringValue)
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwritten", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Unwritten = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

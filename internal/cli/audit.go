@@ -36,6 +36,9 @@ caller's certificate and its address. The cluster keeps this list, so it outlast
 		if len(trail.Silent) > 0 {
 			fmt.Fprintf(s.err, "warning: the trail may lack its latest entries, since no answer came from %s\n", strings.Join(trail.Silent, ", "))
 		}
+		if trail.Unwritten != "" {
+			fmt.Fprintf(s.err, "warning: the trail lacks its latest entries, which wait on the nodes, since %s\n", trail.Unwritten)
+		}
 		entries := []auditJSON{}
 		for _, e := range trail.Entries {
 			entries = append(entries, auditJSON{time.Unix(0, e.Time), stamp(e.Time), e.By, e.From, e.Node, e.Action, e.Detail})

@@ -34,7 +34,7 @@ func (n *Node) watchCertificate() {
 			remind(slog.LevelWarn, "cannot load the certificate's files, so the last good ones stay in use", "err", err)
 		}
 		if names := n.certs.PassedOver(); len(names) > 0 {
-			remind(slog.LevelWarn, "revoked.crt has authorities that count as their holders' chains, and are not revoked: take them out, or to revoke one, put it first", "names", names)
+			remind(slog.LevelWarn, "revoked.crt has authorities that count as their holders' chains, and are not revoked, though release 0.4 would revoke them: put one first to revoke it, or else take it out", "names", names)
 		}
 		if time.Until(expiry) <= 0 {
 			remind(slog.LevelError, `the certificate has expired, and connections fail: renew it with "seam certs"`, "expiry", expiry)

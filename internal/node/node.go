@@ -137,7 +137,7 @@ func (n *Node) steps() []func() error {
 
 func (n *Node) listen() (err error) {
 	if n.cfg.CertsDir != "" {
-		if n.certs, err = certs.LoadNode(n.cfg.CertsDir, n.keptRevocations()); err != nil {
+		if n.certs, err = n.loadCerts(); err != nil {
 			return err
 		}
 	}

@@ -8,30 +8,44 @@ import (
 
 	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/net/certs"
 )
 
-// revocationsFile has every revocation that was ever in force on the node. It is beside the store, and so outlasts that.
+// revocationsFile has every revocation that was ever in force on the node, if need be none. It is beside the store, and so outlasts that.
 const revocationsFile = "revocations.pem"
 
-// keptRevocations returns what it can. The list and the peers make up for the rest.
-func (n *Node) keptRevocations() (kept []byte) {
+// loadCerts comes before the store opens. A store without the file last ran release 0.4.
+func (n *Node) loadCerts() (*certs.Source, error) {
+	kept, errKept := n.keptRevocations()
+	if errKept != nil && !errors.Is(errKept, fs.ErrNotExist) {
+		n.cfg.Logger.Warn("cannot read the revocations that the node has kept, so it goes by revoked.crt and its peers", "err", errKept)
+	}
+	source, err := certs.LoadNode(n.cfg.CertsDir, kept)
+	if err != nil {
+		return nil, err
+	}
+	if _, noStore := n.cfg.FS.Stat(n.path(storeFolder)); noStore == nil && errors.Is(errKept, fs.ErrNotExist) {
+		source.RevokeChains()
+	}
+	return source, nil
+}
+
+func (n *Node) keptRevocations() ([]byte, error) {
 	f, err := n.cfg.FS.Open(n.path(revocationsFile))
-	if err == nil {
-		defer f.Close()
-		kept, err = io.ReadAll(f)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.cfg.Logger.Warn("cannot read the revocations that the node has kept, so it goes by revoked.crt and its peers", "err", err)
-	}
-	return kept
+	defer f.Close()
+	return io.ReadAll(f)
 }
 
 // keepRevocations saves them apart from their use, so that a slow disk holds up none.
 func (n *Node) keepRevocations() {
 	path := n.path(revocationsFile)
-	for saved, warned := n.keptRevocations(), false; ; {
+	saved, unsaved := n.keptRevocations()
+	for warned := false; ; {
 		_, changed := n.certs.RevocationSum()
-		if all := n.certs.Revocations(); !bytes.Equal(all, saved) {
+		if all := n.certs.Revocations(); unsaved != nil || !bytes.Equal(all, saved) {
 			if err := diskfile.Replace(n.cfg.FS, path, path+".new", bytes.Clone(all)); err != nil {
 				if !warned {
 					n.cfg.Logger.Warn("cannot save the revocations, and will keep trying", "err", err)
@@ -42,7 +56,7 @@ func (n *Node) keepRevocations() {
 				}
 				continue
 			}
-			saved, warned = all, false
+			saved, unsaved, warned = all, nil, false
 		}
 		select {
 		case <-changed:

@@ -39,8 +39,8 @@ func TestRevocationOutlastsARestartWithoutTheList(t *testing.T) {
 	s.Kill(1)
 	config := s.revokeAtOdd()
 	eventually(t, "the node to save the revocation", func() bool {
-		_, err := os.Stat(filepath.Join(s.Dir(2), "revocations.pem"))
-		return err == nil
+		kept, _ := os.ReadFile(filepath.Join(s.Dir(2), "revocations.pem"))
+		return len(kept) > 0
 	})
 	s.Kill(2)
 	must(t, os.Remove(filepath.Join(s.odd, "revoked.crt")))
@@ -63,6 +63,37 @@ func TestRevocationReachesNodesThatLackTheList(t *testing.T) {
 		}
 		return s.refuses(added, config)
 	})
+}
+
+// A folder of release 0.4 has no revocations of its own.
+func TestAuthorityAfterItsHolderStaysRevokedOnlyIfRelease04HadItSo(t *testing.T) {
+	t.Parallel()
+	s, contractors := startSecured(t), t.TempDir()
+	must(t, certs.Generate(contractors, nil))
+	join := func(to string, from ...string) {
+		var all []byte
+		for _, path := range from {
+			data, err := os.ReadFile(path)
+			must(t, err)
+			all = append(all, data...)
+		}
+		must(t, os.WriteFile(to, all, 0o600))
+	}
+	both, kept := filepath.Join(s.odd, "ca.crt"), filepath.Join(s.Dir(2), "revocations.pem")
+	eventually(t, "the node to save that it has no revocation", func() bool { _, err := os.Stat(kept); return err == nil })
+	s.Kill(2)
+	join(both, both, filepath.Join(contractors, "ca.crt"))
+	join(filepath.Join(s.odd, "revoked.crt"), filepath.Join(contractors, "client.crt"), filepath.Join(contractors, "ca.crt"))
+	join(filepath.Join(contractors, "ca.crt"), both)
+	other, err := certs.ClientTLS(contractors, certs.Admin)
+	must(t, err)
+	if s.Restart(2); s.refuses(2, other) {
+		t.Error("a holder's chain was revoked with it")
+	}
+	s.Kill(2)
+	must(t, os.Remove(kept))
+	s.Restart(2)
+	eventually(t, "the authority to be revoked as it was", func() bool { return s.refuses(2, other) })
 }
 
 func TestOpenConnectionEndsWithItsCertificate(t *testing.T) {

@@ -2,7 +2,7 @@
 
 The manual admitted it. Only the Go client read `revoked.crt`, and a package read its other files once.
 
-Both now read the folder again once a second while they are in use, and end their connections when the list grows. They go by the nodes' rules for chains and renewals.
+Both now read the folder again once a second while they are in use, and end their connections when the list grows. They go by the nodes' rules for keys and chains.
 
 TypeScript judges the peer in its own handshake. Python's gRPC has no such hook. A look at the certificate before connecting would leave a gap in which another could be shown.
 So it shakes hands once with the `ssl` module, judges the chain, and has gRPC trust **that very certificate** in place of the authority. That costs a second handshake for each connection, and only if the list has an entry.

@@ -11,7 +11,7 @@ The writer of the trail took the lack of an error for success, and a backup's ow
 **The fix.**
 
 - The records may take 1 MiB, which is over the sum of all their rooms. The bound is part of applying an entry, so the first range's leader names it in the entry, from version 5 on, and only if the old bound would not do.
-- The writer of the trail looks for its entries in the answer, and keeps them until they are there. Once its backlog is full, span deletes are refused.
+- The writer of the trail looks for its entries in the answer, and keeps them until they are there. Meanwhile one caller's are folded together, and `seam audit` prints the rest with a warning. The first fix had it fail, which an independent test found.
 - A node that finds no room for any update logs an error. That can still happen at version 4, and the error then says to run `seam upgrade`.
 
 The other way was to let the trails give way to the rest, which needs no new format. But the trail would then keep fewer entries than the manual says, and a standby takes whole trails in one update, which no trim may touch.

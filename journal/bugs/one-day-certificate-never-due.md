@@ -6,6 +6,6 @@
 
 **The cause.** Seam backdates its own certificates by a day, and took a day off any life that was longer than that. This one then seemed to last a minute.
 
-**The fix.** Seam's certificates say in a comment that they are backdated, and only those lose the day. One from an earlier release has no comment, and may be due up to six hours early.
+**The fix.** Seam's certificates say in a comment that they are backdated, and only those lose the day. One of release 0.4 has no comment, and is known by its issuer's name and its key usage. The first fix lacked that, and an independent test found such a certificate of 8 hours due from its first second.
 
-**The test** is `TestAnotherAuthoritysCertificateIsDueInItsLastQuarter`.
+**The tests** are `TestAnotherAuthoritysCertificateIsDueInItsLastQuarter` and `TestCertificateOfRelease04IsDueInItsLastQuarter`.

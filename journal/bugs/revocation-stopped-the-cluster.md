@@ -9,7 +9,7 @@
 
 **The cause.** Every block of the list counted, and each revoked a key and not a certificate. Only `seam certs revoke` had guards, and it needs `ca.key`.
 
-**The fix.** An authority that directly follows a certificate which it signed is that one's chain. An entry ends its own certificate and the earlier ones of its key, but no later one.
-And a node whose own chain is on the list takes no new revocation of a node or an authority, and reports that. [The decision](../decisions/revocations.md) says why each rule is as it is.
+**The fix.** An authority that directly follows a certificate which it signed is that one's chain.
+And a node whose own key, or an authority above it, is on the list takes no new revocation of a node or an authority, and reports that. [The decision](../decisions/revocations.md) says why each rule is as it is.
 
-**The tests** are `TestHoldersChainIsNotRevokedWithIt`, `TestRevocationEndsEarlierCertificatesOfAKeyAndNoLaterOne` and `TestListCannotShutTheClusterOutOfItself`, and the mutant is `own-chain-stays`.
+**The tests** are `TestHoldersChainIsNotRevokedWithIt`, `TestRevocationEndsEveryCertificateOfAKeyButTheNodesOwn`, `TestAuthorityAfterItsHolderStaysRevokedOnlyIfRelease04HadItSo` and `TestListCannotShutTheClusterOutOfItself`, and the mutant is `own-chain-stays`.

@@ -26,16 +26,20 @@ A greeting has no digest either, since it may come from another cluster.
 
 ## What an entry ends
 
-| rule | for | against |
-| --- | --- | --- |
-| Every certificate of its key, as in 0.4 | A leaked key is gone at once. | Revoking the old certificate ends a renewal that kept the key. A guard on the node's own chain would not save the clients, or nodes that have a certificate each. |
-| Only itself, as a CRL does | It is what operators expect. | The thief of a key can show an earlier certificate of it. |
-| **Itself, and the earlier ones of its key** | Both of the above hold. | After a leak the latest certificate must be revoked. |
+An entry ends every certificate of its key, as in release 0.4. A guard spares the nodes' own.
 
-Certificates are compared without their signatures, since a holder can alter an ECDSA signature and keep it valid.
+A narrower rule was built first, in ebbb3d06, and removed: an entry ended itself and the earlier certificates of its key, so that a renewal could keep its key.
+An independent test showed two ways in which that let a revoked certificate write. Release 0.4 listed only one certificate for each key, so the later ones came back at the upgrade. And an authority that dates from midnight gives two certificates no order.
+The price of the old rule is that a client's renewal needs a new key, if the old certificate is to be revoked. The manual says so.
 
 A holder's file has its intermediates, and people append the whole file. So an authority that directly follows a certificate which it signed is passed over.
-The same bytes could mean that both are to be revoked. The node therefore warns of each authority that it passes over, and `seam certs revoke` writes such a one twice.
+The same bytes could mean that both are to be revoked, and under release 0.4 they did. The first attempt only warned, and the same test saw a revoked intermediate come back at the upgrade. Now:
+
+- A node whose store has no `revocations.pem` last ran 0.4, and takes every block as that did. From then on it keeps and spreads them like any other.
+- Otherwise the node warns. Unless the authority is in its own chain, it also sets `seam_certificate_unreadable` until the list is plain. That covers a new cluster which is given an old list.
+- `seam certs revoke` writes such an authority twice.
+
+The check of the list first verified a signature for each pair of a missing entry and a chain, under the lock that handshakes need. With 150 of each, new connections waited 2 s. It now compares names, and finds keys by a binary search.
 
 ## The guard
 

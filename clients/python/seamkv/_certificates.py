@@ -75,22 +75,18 @@ class Certificates:
 class Identity:
     """What a revocation goes by."""
 
-    serial: bytes
     issuer: bytes
-    not_before: bytes
     subject: bytes
     key: bytes
 
     @staticmethod
     def of(der: bytes) -> "Identity":
-        serial, _, issuer, validity, subject, key = _parts(_parts(_parts(der)[0])[0], skipping=0xA0)[:6]
-        begins = _parts(validity)[0]
-        century = b"" if len(begins) > len("YYMMDDhhmmssZ") else b"20" if begins < b"50" else b"19"
-        return Identity(serial, issuer, century + begins, subject, key)
+        _, _, issuer, _, subject, key = _parts(_parts(_parts(der)[0])[0], skipping=0xA0)[:6]
+        return Identity(issuer, subject, key)
 
     def revokes(self, other: "Identity") -> bool:
-        """An entry ends its own certificate and the earlier ones of its key, but no renewal that has kept the key."""
-        return self.key == other.key and (self.serial == other.serial or other.not_before < self.not_before)
+        """An entry ends every certificate of its key."""
+        return self.key == other.key
 
 
 def _revoked_in(data: bytes) -> set[Identity]:

@@ -79,10 +79,9 @@ export class Certificates {
   }
 }
 
-/** An entry ends its own certificate and the earlier ones of its key, but no renewal that has kept the key. */
+/** An entry ends every certificate of its key. */
 function revokes(entry: X509Certificate, other: X509Certificate): boolean {
-  const isEarlier = Date.parse(other.validFrom) < Date.parse(entry.validFrom);
-  return entry.publicKey.equals(other.publicKey) && (entry.serialNumber === other.serialNumber || isEarlier);
+  return entry.publicKey.equals(other.publicKey);
 }
 
 function revokedIn(list: string): X509Certificate[] {

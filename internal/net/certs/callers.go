@@ -6,6 +6,7 @@ import (
 	"crypto/x509/pkix"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -30,10 +31,11 @@ type Caller struct {
 	Expiry, Due time.Time
 }
 
-// dueFor leaves out of a certificate's life the day by which Seam has backdated it, if it says so.
+// dueFor leaves out of a certificate's life the day by which Seam has backdated it. Release 0.4 did not say so in the certificate.
 func dueFor(leaf *x509.Certificate, expiry time.Time) time.Time {
 	life := expiry.Sub(leaf.NotBefore)
-	if slices.ContainsFunc(leaf.Extensions, func(e pkix.Extension) bool { return bytes.Equal(e.Value, backdated.Value) }) {
+	of04 := strings.HasPrefix(leaf.Issuer.CommonName, authorityName) && leaf.KeyUsage == x509.KeyUsageDigitalSignature && life > backdate
+	if of04 || slices.ContainsFunc(leaf.Extensions, func(e pkix.Extension) bool { return bytes.Equal(e.Value, backdated.Value) }) {
 		life -= backdate
 	}
 	return expiry.Add(-min(renewWithin, life/4))

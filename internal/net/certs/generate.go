@@ -39,6 +39,8 @@ const (
 
 const (
 	authority = "ca"
+	// authorityName begins the name of one that Seam has made.
+	authorityName = "seam authority "
 	// issuedDir has a copy of each certificate that Issue made. No holder's folder is named with a dot by default.
 	issuedDir = ".issued"
 	year      = 365 * 24 * time.Hour
@@ -173,7 +175,7 @@ func templateOf(g Grant) *x509.Certificate {
 func ensureAuthority(dir string) (*tls.Certificate, error) {
 	if firstPresent(dir, authority, string(Node), string(Admin), string(Client)) == "" {
 		template := &x509.Certificate{
-			Subject:  pkix.Name{CommonName: "seam authority " + rand.Text()[:8]},
+			Subject:  pkix.Name{CommonName: authorityName + rand.Text()[:8]},
 			KeyUsage: x509.KeyUsageCertSign,
 			NotAfter: time.Now().Add(20 * year),
 			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,

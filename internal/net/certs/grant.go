@@ -66,6 +66,13 @@ func roleIn(leaf *x509.Certificate) Role {
 	return ""
 }
 
+// isHolder is true of a certificate that has rights of its own. It must sign no other, even if it says that it may, as openssl's do by default.
+func isHolder(cert *x509.Certificate) bool {
+	return roleIn(cert) != "" || slices.ContainsFunc(cert.URIs, func(uri *url.URL) bool { return looksLikeLimit(uri.String()) })
+}
+
+func isAuthority(cert *x509.Certificate) bool { return cert.IsCA && !isHolder(cert) }
+
 // checkUnits allows other units beside the role, such as a department, unless they look like another role.
 func checkUnits(leaf *x509.Certificate) error {
 	role, units := roleIn(leaf), leaf.Subject.OrganizationalUnit

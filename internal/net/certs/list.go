@@ -77,8 +77,8 @@ func certFiles(dir string, descend bool) (paths []string, _ error) {
 
 func (t *trust) describe(path string, chain []*x509.Certificate) Listed {
 	cert := chain[0]
-	l := Listed{Grant: Grant{Name: cert.Subject.CommonName}, Authority: cert.IsCA, File: path, Expiry: cert.NotAfter, State: "valid"}
-	if !cert.IsCA {
+	l := Listed{Grant: Grant{Name: cert.Subject.CommonName}, Authority: isAuthority(cert) || sharesKey(t.authorities, cert), File: path, Expiry: cert.NotAfter, State: "valid"}
+	if !l.Authority {
 		l.Grant, l.Senseless = grantIn(cert)
 	}
 	expiry, err := t.goodUntil(chain, time.Now(), x509.ExtKeyUsageAny)

@@ -53,9 +53,9 @@ func LoadNode(dir string, kept []byte) (*Source, error) {
 	return load(dir, Node, entries)
 }
 
-func load(dir string, role Role, kept revocations) (*Source, error) {
+func load(dir string, role Role, kept []*x509.Certificate) (*Source, error) {
 	s := &Source{
-		dir: dir, role: role, trust: &trust{revoked: kept.and(nil)}, sumChanged: make(chan struct{}),
+		dir: dir, role: role, trust: &trust{revoked: revocationsOf(kept)}, sumChanged: make(chan struct{}),
 		watchers: map[*watcher]bool{}, lastOf: map[string]*watcher{},
 	}
 	if err := s.reload(); err != nil {
@@ -145,7 +145,7 @@ func (s *Source) Check() (expiry time.Time, err error) {
 	if err == nil && s.heldBack != nil {
 		err = fmt.Errorf("%s: %w", s.list.path, s.heldBack)
 	} else if err == nil {
-		err = s.list.lacks(s.trust.revoked, slices.Concat(s.trust.authorities, s.ownChain(s.cert, s.trust), s.list.chains))
+		err = s.list.check(s.trust, s.ownChain(s.cert, s.trust))
 	}
 	return s.expiry, err
 }

@@ -166,7 +166,7 @@ func TestSenselessRightsAreRefusedWithTheCause(t *testing.T) {
 func TestHoldersChainIsNotRevokedWithIt(t *testing.T) {
 	s := newSite(t)
 	leaver, stayer := sign(t, holder("leaver", "client"), s.clients, nil), sign(t, holder("stayer", "client"), s.clients, nil)
-	if err := s.list(append(leaver.chain, s.root.Certificate)...); err != nil || !slices.Contains(s.node.PassedOver(), "clients") {
+	if err := s.list(append(leaver.chain, s.root.Certificate)...); err == nil || !strings.Contains(err.Error(), `"clients"`) || !slices.Contains(s.node.PassedOver(), "clients") {
 		t.Errorf("the node reports %v, and has passed over %q", err, s.node.PassedOver())
 	}
 	s.expectAdmitted("with the leaver's whole file listed", "stayer own", leaver, stayer, s.own)
@@ -223,23 +223,33 @@ func TestNodeNeverTakesUpARevokedCertificate(t *testing.T) {
 	}
 }
 
-func TestRevocationEndsEarlierCertificatesOfAKeyAndNoLaterOne(t *testing.T) {
+func TestRevocationEndsEveryCertificateOfAKeyButTheNodesOwn(t *testing.T) {
 	s := newSite(t)
-	var all []*signed
-	var key crypto.Signer
-	for i, name := range []string{"first", "second", "third"} {
-		template := holder(name, "client")
-		template.NotBefore = time.Now().Add(time.Duration(i-3) * time.Hour)
-		all = append(all, sign(t, template, s.clients, key))
-		key = all[i].key
+	old := sign(t, holder("old", "client"), s.clients, nil)
+	renewal := holder("renewed", "client")
+	renewal.NotBefore = time.Now().Add(-time.Minute)
+	renewed, peer := sign(t, renewal, s.clients, old.key), sign(t, holder("peer", "node"), s.nodes, s.own.key)
+	peer.install(t, s.dir, Node)
+	if err := s.list(old.Certificate, s.own.Certificate); err == nil {
+		t.Error("the node does not report that it spares its own key")
 	}
-	s.list(all[1].Certificate)
-	s.expectAdmitted("with the second listed", "third", all...)
+	s.expectAdmitted("with the old ones listed", "peer", old, renewed, peer)
+}
 
-	again := *all[1].Certificate // the same, with another signature
-	again.ExtraExtensions = again.Extensions
-	if resigned := sign(t, again, s.clients, key); resigned.Equal(all[1].Certificate) || !errors.Is(s.verdict(resigned), errRevoked) {
-		t.Errorf("with another signature: %v", s.verdict(resigned))
+func TestHolderCannotSignForMoreRights(t *testing.T) {
+	s := newSite(t)
+	template := signer("reader")
+	template.Subject.OrganizationalUnit = []string{"reader"}
+	reader := sign(t, template, s.clients, nil)
+	s.expectAdmitted("with a reader that may sign", "reader", reader, sign(t, holder("forged", "admin"), reader, nil))
+}
+
+func TestCertificateOfRelease04IsDueInItsLastQuarter(t *testing.T) {
+	_, node := generated(t)
+	leaf := *node.cert.Leaf
+	leaf.Extensions = nil
+	if expiry := leaf.NotBefore.Add(backdate + 8*time.Hour); expiry.Sub(dueFor(&leaf, expiry)) != 2*time.Hour {
+		t.Errorf("one of 8 hours is due for %v", expiry.Sub(dueFor(&leaf, expiry)))
 	}
 }
 

@@ -50,12 +50,12 @@ func Revoke(dir, path string) (names []string, _ error) {
 	for _, cert := range given {
 		name := cert.Subject.CommonName
 		switch {
-		case cert.IsCA && slices.ContainsFunc(given, func(c *x509.Certificate) bool { return !c.IsCA }):
+		case isAuthority(cert) && slices.ContainsFunc(given, func(c *x509.Certificate) bool { return !isAuthority(c) }):
 			continue // it is there as part of a chain
 		case sharesKey(authorities, cert):
 			return nil, fmt.Errorf("%s is the authority, and revoking it would shut everyone out: replace the authority instead", path)
-		case slices.ContainsFunc(nodes, revocations{cert}.end):
-			return nil, fmt.Errorf(`%q is the certificate in %s, and revoking it would stop the nodes that share it: first make another with "seam certs", and install that`,
+		case sharesKey(nodes, cert):
+			return nil, fmt.Errorf(`%q has the key of %s, and revoking it would stop the nodes that share it: first make another with "seam certs", and install that`,
 				name, certPath(dir, string(Node)))
 		case issuerOf(cert, issuers) == nil:
 			return nil, fmt.Errorf("%q was not issued by the authority in %s: give its authority's folder as --dir", name, dir)
@@ -92,40 +92,37 @@ func withoutChains(list []*x509.Certificate) (entries, chains revocations) {
 			entries = append(entries, cert)
 		}
 	}
-	return entries, chains
+	return revocationsOf(entries), revocationsOf(chains)
 }
 
-func sameKey(a, b *x509.Certificate) bool {
-	return bytes.Equal(a.RawSubjectPublicKeyInfo, b.RawSubjectPublicKeyInfo)
-}
+func sameKey(a, b *x509.Certificate) bool { return byKey(a, b) == 0 }
 
 func sharesKey(list []*x509.Certificate, cert *x509.Certificate) bool {
 	return slices.ContainsFunc(list, func(c *x509.Certificate) bool { return sameKey(c, cert) })
 }
 
-// same leaves out the signatures, since a holder can alter one and keep it valid.
-func same(a, b *x509.Certificate) bool { return bytes.Equal(a.RawTBSCertificate, b.RawTBSCertificate) }
-
-// revocations end their own certificates and the earlier ones of the same keys, but no renewal that has kept its key.
+// revocations end every certificate of their keys. They are in the order of those, with one for each.
 type revocations []*x509.Certificate
 
-func (r revocations) end(cert *x509.Certificate) bool {
-	return slices.ContainsFunc(r, func(entry *x509.Certificate) bool {
-		return sameKey(entry, cert) && (same(entry, cert) || cert.NotBefore.Before(entry.NotBefore))
-	})
+func byKey(a, b *x509.Certificate) int {
+	return bytes.Compare(a.RawSubjectPublicKeyInfo, b.RawSubjectPublicKeyInfo)
 }
 
-// and returns both together, in an order that depends on nothing else.
-func (r revocations) and(more revocations) revocations {
-	all := slices.Concat(r, more)
-	slices.SortStableFunc(all, func(a, b *x509.Certificate) int { return bytes.Compare(a.RawTBSCertificate, b.RawTBSCertificate) })
-	return slices.CompactFunc(all, same)
+func revocationsOf(lists ...[]*x509.Certificate) revocations {
+	all := slices.Concat(lists...)
+	slices.SortStableFunc(all, byKey)
+	return slices.CompactFunc(all, sameKey)
+}
+
+func (r revocations) end(cert *x509.Certificate) bool {
+	_, found := slices.BinarySearchFunc(r, cert, byKey)
+	return found
 }
 
 func (r revocations) sum() []byte {
 	h := sha256.New()
 	for _, entry := range r {
-		h.Write(entry.RawTBSCertificate)
+		h.Write(entry.RawSubjectPublicKeyInfo)
 	}
 	return h.Sum(nil)
 }
@@ -155,10 +152,23 @@ func (s *Source) Learn(theirs []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.adopt(revocationsOf(entries))
+	return nil
+}
+
+// RevokeChains is for a node that last ran release 0.4, which took every block of the list for a revocation. None of those may come back.
+func (s *Source) RevokeChains() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := s.ownChain(s.cert, s.trust)
+	s.adopt(slices.DeleteFunc(slices.Clone(s.list.chains), func(c *x509.Certificate) bool { return sharesKey(own, c) }))
+}
+
+// adopt runs under mu.
+func (s *Source) adopt(entries revocations) {
 	if t, _ := s.trust.revoking(entries, s.ownChain(s.cert, s.trust)); len(t.revoked) > len(s.trust.revoked) {
 		s.setTrust(t)
 	}
-	return nil
 }
 
 // PassedOver names the authorities that the list has only as part of a holder's chain.
@@ -166,7 +176,7 @@ func (s *Source) PassedOver() (names []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, cert := range s.list.chains {
-		if !s.trust.revoked.end(cert) && !slices.Contains(names, cert.Subject.CommonName) {
+		if !s.trust.revoked.end(cert) {
 			names = append(names, cert.Subject.CommonName)
 		}
 	}
@@ -185,15 +195,23 @@ func readList(f pemFile) (revokedList, error) {
 	l := revokedList{path: f.path}
 	l.entries, l.chains = withoutChains(all)
 	if err != nil {
-		l.entries = slices.DeleteFunc(l.entries, func(c *x509.Certificate) bool { return c.IsCA })
+		l.entries = slices.DeleteFunc(l.entries, isAuthority)
 	}
 	return l, err
 }
 
-// lacks returns an error for the first revocation that is not on the list, unless its certificate is of no use by now anyway.
-func (l revokedList) lacks(inForce revocations, issuers []*x509.Certificate) error {
-	for _, cert := range inForce {
-		if !l.entries.end(cert) && time.Now().Before(cert.NotAfter) && issuerOf(cert, issuers) != nil {
+// check returns an error if the list may not say what its writer meant, or lacks a revocation that is in force and still matters.
+// It verifies no signature, since handshakes wait for it.
+func (l revokedList) check(t *trust, own []*x509.Certificate) error {
+	for _, cert := range l.chains {
+		if !t.revoked.end(cert) && !sharesKey(own, cert) {
+			return fmt.Errorf("%s has the authority %q only after a certificate that it signed, so it is not revoked: put it first to revoke it, or else take it out", l.path, cert.Subject.CommonName)
+		}
+	}
+	issuers := slices.Concat(t.authorities, own, l.chains)
+	for _, cert := range t.revoked {
+		issued := func(ca *x509.Certificate) bool { return bytes.Equal(ca.RawSubject, cert.RawIssuer) }
+		if !l.entries.end(cert) && !l.chains.end(cert) && time.Now().Before(cert.NotAfter) && slices.ContainsFunc(issuers, issued) {
 			return fmt.Errorf("%s lacks %q, which stays revoked: copy the whole list there", l.path, cert.Subject.CommonName)
 		}
 	}

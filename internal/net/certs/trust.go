@@ -31,11 +31,11 @@ func (t trust) trusting(authorities pemFile) (*trust, error) {
 // would all shut each other out. So it then adds none that is a node's or an authority's, and says why.
 func (t trust) revoking(entries revocations, own []*x509.Certificate) (_ *trust, heldBack error) {
 	if i := slices.IndexFunc(own, entries.end); i >= 0 {
-		heldBack = fmt.Errorf("%q is in this node's own chain, so no new revocation of a node or an authority is in force: take it off the list, or install another certificate",
+		heldBack = fmt.Errorf("%q has a key of this node's own chain, so no new revocation of a node or an authority is in force: take it off the list, or install a certificate with another key",
 			own[i].Subject.CommonName)
-		entries = slices.DeleteFunc(slices.Clone(entries), func(c *x509.Certificate) bool { return c.IsCA || roleIn(c) == Node || sharesKey(own, c) })
+		entries = slices.DeleteFunc(slices.Clone(entries), func(c *x509.Certificate) bool { return isAuthority(c) || roleIn(c) == Node || sharesKey(own, c) })
 	}
-	t.revoked = t.revoked.and(entries)
+	t.revoked = revocationsOf(t.revoked, entries)
 	return &t, heldBack
 }
 
@@ -73,6 +73,11 @@ func (t *trust) goodUntil(presented []*x509.Certificate, at time.Time, usage x50
 		return expiry, errRevoked
 	}
 	for _, chain := range chains {
+		for i := 1; i < len(chain)-1; i++ {
+			if isHolder(chain[i]) {
+				return expiry, fmt.Errorf("it was signed by %q, which has a role or a prefix, and so cannot be an intermediate authority", chain[i].Subject.CommonName)
+			}
+		}
 		if first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expiry) {
 			expiry = first.NotAfter
 		}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/sleep"
@@ -252,8 +254,9 @@ func (s *Service) flush(ctx context.Context, trail Trail) error {
 // AuditTrail returns the entries of all the trails, oldest first.
 func (s *Service) AuditTrail(ctx context.Context, _ *seampb.AuditTrailRequest) (*seampb.AuditTrailResponse, error) {
 	silent := s.gather(ctx)
-	if err := s.Flush(ctx); err != nil {
-		return nil, err
+	unwritten := s.Flush(ctx)
+	if unwritten != nil && status.Code(unwritten) != codes.FailedPrecondition { // a keyspace that is full can still be read
+		return nil, unwritten
 	}
 	c, err := s.ask(ctx, nil, string(Admin), string(RangeOps), string(SpanDeletes), string(Refusals))
 	if err != nil {
@@ -278,7 +281,7 @@ func (s *Service) AuditTrail(ctx context.Context, _ *seampb.AuditTrailRequest) (
 		entries = append(entries, joinPieces(calls[call])...)
 	}
 	slices.SortStableFunc(entries, func(a, b *seampb.AuditEntry) int { return cmp.Compare(a.Time, b.Time) })
-	return &seampb.AuditTrailResponse{Entries: entries, Silent: silent}, nil
+	return &seampb.AuditTrailResponse{Entries: entries, Silent: silent, Unwritten: status.Convert(unwritten).Message()}, nil
 }
 
 func entriesIn(records system.Records) (entries []*seampb.AuditEntry, _ error) {

@@ -43,7 +43,8 @@ func TestEntryThatFindsNoRoomWaitsAndIsReported(t *testing.T) {
 	seam(t, c, 0, "audit")
 	fill(t, c, system.Room(version.Four))
 	seam(t, c, 0, "del-range", "--prefix", "jrnl/")
-	expect(t, seam(t, c, 1, "audit"), "would take over 256 KiB", "seam upgrade")
+	expect(t, seam(t, c, 0, "audit"), "warning: the trail lacks", "would take over 256 KiB", "seam upgrade", "ACTION")
+	expect(t, seam(t, c, 1, "pin", "create", strings.Repeat("n", 100)), "would take over 256 KiB")
 	expect(t, seam(t, c, 0, "events"), "the system keyspace is full")
 
 	most = settings.Default().NodeMaxVersion
