@@ -11,11 +11,13 @@ import (
 //
 //   - Spans are claimed at once, since all their keys are hardly ever free by chance. The claim lasts until they are locked and used.
 //   - Keys are kept once a few batches have passed it over, whether it lacked a lock or had guessed one wrong.
+//     So they are once it has waited for a few turns among other sessions, and never had all its locks together.
 //   - Against other sessions, each of its Locks has a place in line at its range (admission/rivals.go).
 
 const (
 	// To keep a vital key is to stop everybody, so that takes more passes.
 	mostPasses, mostVitalPasses = 3, 12
+	mostRebuffs                 = 3
 	// A claim's patience doubles only so often, since many wait behind it.
 	mostClaimDoublings = 2
 )
@@ -33,6 +35,26 @@ func (r referee) passOver(t *Transaction, overtaken bool) {
 		}
 	}
 	t.passes++
+}
+
+// waitInLine is for a transaction that lacks a key which another session has.
+func (r referee) waitInLine(t *Transaction, busy *slot) {
+	if busy.busySince > t.rebuffedAt {
+		t.rebuffs, t.rebuffedAt = t.rebuffs+1, busy.busySince
+	}
+	if r.isTakingTurns(busy) {
+		r.keepIfRebuffed(t)
+	}
+}
+
+// keepIfRebuffed does nothing for the many that wait for one turn, or some would always be keeping the busiest keys.
+func (r referee) keepIfRebuffed(t *Transaction) {
+	if t.rebuffs < mostRebuffs {
+		return
+	}
+	for l := range t.slots {
+		l.keptIn = r.s.passes
+	}
 }
 
 // isTakingTurns reports whether a slot has been busy for no longer than other sessions need for their turns.

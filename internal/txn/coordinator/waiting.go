@@ -27,6 +27,9 @@ type waiting struct {
 	notBefore        time.Duration
 	// behind is set while it waits for another's claim, and claimed if it ever has.
 	behind, claimed bool
+	// rebuffs counts the turns that it has waited for among other sessions, of which the last began at rebuffedAt.
+	rebuffs    int
+	rebuffedAt time.Duration
 	// movedAt is when a batch last used a key that its own claim waits for.
 	movedAt time.Duration
 	// party is nil unless it has spans and has joined. alone is set once it has had to leave one for what the others did.
@@ -227,11 +230,8 @@ func (s *session) ready(t *Transaction) bool {
 	}
 	switch {
 	case granted && t.narrowed: // it asks for the rest again
-		s.referee.passOver(t, t.refusal == steps.Busy)
-		passes := t.passes
+		s.referee.keepIfRebuffed(t)
 		t.leave()
-		t.passes = passes
-		return false
 	case granted:
 		return !kept
 	case busy != nil && fenced == nil && s.awaitsTurn(t, busy):
@@ -252,11 +252,12 @@ func (s *session) ready(t *Transaction) bool {
 			t.timeouts++
 		}
 	default:
-		s.referee.passOver(t, overtaken && !t.surveying && (!t.narrowed || t.refusal == steps.Busy && late == nil))
-		return false
+		if s.referee.passOver(t, overtaken && !t.narrowed && !t.surveying); late == nil {
+			s.referee.keepIfRebuffed(t)
+		}
 	}
-	if busy != nil && fenced == nil && late == nil && !t.done && s.referee.isTakingTurns(busy) {
-		s.referee.passOver(t, true)
+	if busy != nil && fenced == nil && late == nil && !t.done {
+		s.referee.waitInLine(t, busy)
 	}
 	return false
 }
