@@ -11,8 +11,8 @@ const (
 	samplesKept = 3
 	// The coordinators are catching up by themselves if a sample has less than this part of the last one's latency.
 	catchingUp = 0.9
-	// One that has gained in so many was no mistake, and may be tried again at once.
-	samplesToProve = 8
+	// One that has gained in so many was no mistake. It is kept through a dip of up to longestDip, and may be tried again at once.
+	samplesToProve, longestDip = 6, 2 * time.Second
 	// A gain is so many times the rate, or so many times the rate for each second of latency.
 	rateGain, powerGain = 1.05, 1.2
 	// Batches this many times smaller than those that begin a climb are not worth their steps.
@@ -57,8 +57,9 @@ type ladder struct {
 	// settling is set from a step until the next sample, which is of both rungs. recent has the latest since then.
 	settling bool
 	recent   []sample
-	// gains counts those that have gained on the rung below.
-	gains int
+	// gains counts those that have gained on the rung below, of which the last was at gainedAt.
+	gains    int
+	gainedAt time.Duration
 }
 
 // widthOf is how many of so many nodes coordinate at a level. The last step is no smaller than a third, or its gain would not show.
@@ -89,7 +90,7 @@ func (l *ladder) take(now time.Duration, s sample, from float64, nodes int) {
 	best, here := bestOf(l.recent), &l.rungs[l.level]
 	gains := l.level == 0 || best.gainsOn(l.rungs[l.level-1].best)
 	if gains {
-		l.gains++
+		l.gains, l.gainedAt = l.gains+1, now
 	}
 	if l.gains >= samplesToProve {
 		here.retry = 0
@@ -99,6 +100,7 @@ func (l *ladder) take(now time.Duration, s sample, from float64, nodes int) {
 	case gains && l.isBehind(from) && widthOf(l.level, nodes) < nodes && l.mayClimb(now, best):
 		l.step(now, best, +1)
 	case l.level == 0 || !judged:
+	case !gains && l.gains >= samplesToProve && now < l.gainedAt+longestDip:
 	case !gains:
 		if l.gains < samplesToProve {
 			here.retry = min(max(retryGrowth*here.retry, firstRetry), lastRetry)
