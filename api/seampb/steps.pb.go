@@ -727,7 +727,9 @@ type Tally struct {
 	Answered uint64 `protobuf:"varint,5,opt,name=answered,proto3" json:"answered,omitempty"`
 	Waited   int64  `protobuf:"varint,6,opt,name=waited,proto3" json:"waited,omitempty"`
 	// How many were refused for overload, or ran out of time.
-	Refused       uint64 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused uint64 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	// How often one gave up its locks to wait.
+	StoodBack     uint64 `protobuf:"varint,8,opt,name=stood_back,json=stoodBack,proto3" json:"stood_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *Tally) GetWaited() int64 {
 func (x *Tally) GetRefused() uint64 {
 	if x != nil {
 		return x.Refused
+	}
+	return 0
+}
+
+func (x *Tally) GetStoodBack() uint64 {
+	if x != nil {
+		return x.StoodBack
 	}
 	return 0
 }
@@ -957,7 +966,7 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\tsequencer\x18\x01 \x01(\x06R\tsequencer\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x10R\x04from\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x10R\athrough\"\xc9\x01\n" +
+	"\athrough\x18\x04 \x01(\x10R\athrough\"\xe8\x01\n" +
 	"\x05Tally\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x06R\vcoordinator\x12\x12\n" +
 	"\x04took\x18\x02 \x01(\x03R\x04took\x12\"\n" +
@@ -965,7 +974,9 @@ const file_api_seampb_steps_proto_rawDesc = "" +
 	"\abatches\x18\x04 \x01(\x04R\abatches\x12\x1a\n" +
 	"\banswered\x18\x05 \x01(\x04R\banswered\x12\x16\n" +
 	"\x06waited\x18\x06 \x01(\x03R\x06waited\x12\x18\n" +
-	"\arefused\x18\a \x01(\x04R\arefused\"\x8b\x01\n" +
+	"\arefused\x18\a \x01(\x04R\arefused\x12\x1d\n" +
+	"\n" +
+	"stood_back\x18\b \x01(\x04R\tstoodBack\"\x8b\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12*\n" +

@@ -224,6 +224,7 @@ func (m *Tally) CloneVT() *Tally {
 	r.Answered = m.Answered
 	r.Waited = m.Waited
 	r.Refused = m.Refused
+	r.StoodBack = m.StoodBack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -511,6 +512,9 @@ func (this *Tally) EqualVT(that *Tally) bool {
 		return false
 	}
 	if this.Refused != that.Refused {
+		return false
+	}
+	if this.StoodBack != that.StoodBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1075,6 +1079,11 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoodBack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoodBack))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Refused != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refused))
 		i--
@@ -1409,6 +1418,9 @@ func (m *Tally) SizeVT() (n int) {
 	}
 	if m.Refused != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refused))
+	}
+	if m.StoodBack != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoodBack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2891,6 +2903,25 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Refused |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoodBack", wireType)
+			}
+			m.StoodBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoodBack |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4511,6 +4542,25 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Refused |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoodBack", wireType)
+			}
+			m.StoodBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoodBack |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -30,9 +30,9 @@ const (
 // A sample is what all the coordinators together have done in a few rounds.
 type sample struct {
 	// rate is in transactions a second, and batch is their mean number in one.
-	rate, batch float64
-	latency     time.Duration
-	overloaded  bool
+	rate, batch          float64
+	latency              time.Duration
+	overloaded, hindered bool
 }
 
 // gainsOn reports whether a carries more than b, or a like load sooner.
@@ -114,10 +114,11 @@ func (l *ladder) take(now time.Duration, s sample, from float64, nodes int) {
 	}
 }
 
-// isBehind takes two samples, since a single stall makes a few large batches.
+// isBehind takes two samples, since a single stall makes a few large batches. More coordinators would be no less hindered.
 func (l *ladder) isBehind(from float64) bool {
+	behind := func(s sample) bool { return s.batch >= from && !s.hindered }
 	n := len(l.recent)
-	return n >= 2 && min(l.recent[n-2].batch, l.recent[n-1].batch) >= from && !l.isCatchingUp()
+	return n >= 2 && behind(l.recent[n-2]) && behind(l.recent[n-1]) && !l.isCatchingUp()
 }
 
 // isCatchingUp reports whether a backlog is being worked off, which a trial would only disturb.
@@ -156,7 +157,7 @@ func (l *ladder) doubts(level int, now time.Duration, present sample) bool {
 func bestOf(samples []sample) sample {
 	best := samples[0]
 	for _, s := range samples[1:] {
-		best = sample{max(best.rate, s.rate), max(best.batch, s.batch), min(best.latency, s.latency), best.overloaded && s.overloaded}
+		best = sample{max(best.rate, s.rate), max(best.batch, s.batch), min(best.latency, s.latency), best.overloaded && s.overloaded, best.hindered && s.hindered}
 	}
 	return best
 }

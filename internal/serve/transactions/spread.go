@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/txn/coordinator"
 )
 
 // The first coordinator decides over how many nodes the transactions spread. The others send it their tallies, and are told.
@@ -22,6 +23,8 @@ const (
 	longestCounted = 5 * time.Second
 	// The coordinators are overloaded if they refuse one transaction in refusedOneIn, or are too late with it.
 	refusedOneIn = 100
+	// They are hindered if one in hinderedOneIn has to wait for a slow range, or for another session.
+	hinderedOneIn = 4
 )
 
 // A spreader is one node's.
@@ -34,10 +37,10 @@ type spreader struct {
 	until time.Duration
 
 	// tally is of the window that began at began, when the coordinator had those counts.
-	tally                 seampb.Tally
-	name                  uint64
-	began                 time.Duration
-	transactions, batches uint64
+	tally  seampb.Tally
+	name   uint64
+	began  time.Duration
+	counts coordinator.Stats
 
 	// Only the first coordinator has these. tallies are of the sample that began at sampleBegan, by name.
 	ladder      ladder
@@ -78,17 +81,18 @@ func (s *spreader) count(took time.Duration, failure *seampb.Error, late bool) {
 }
 
 // endWindow is given the coordinator's counts. It returns nil if the window goes on.
-func (s *spreader) endWindow(now time.Duration, transactions, batches uint64) *seampb.Tally {
-	if now < s.began+window || batches == s.batches && now < s.began+longestWindow {
+func (s *spreader) endWindow(now time.Duration, counts coordinator.Stats) *seampb.Tally {
+	if now < s.began+window || counts.Batches == s.counts.Batches && now < s.began+longestWindow {
 		return nil
 	}
 	if s.name == 0 {
 		s.name = rand.Uint64()
 	}
 	t := s.tally.CloneVT()
-	t.Coordinator, t.Took, t.Transactions, t.Batches = s.name, int64(now-s.began), transactions-s.transactions, batches-s.batches
+	t.Coordinator, t.Took, t.StoodBack = s.name, int64(now-s.began), counts.StoodBack-s.counts.StoodBack
+	t.Transactions, t.Batches = counts.Transactions-s.counts.Transactions, counts.Batches-s.counts.Batches
 	s.tally.Reset()
-	s.began, s.transactions, s.batches = now, transactions, batches
+	s.began, s.counts = now, counts
 	return t
 }
 
@@ -132,7 +136,7 @@ func (s *spreader) sample(now time.Duration) (taken sample, whole bool) {
 	if all.Answered > 0 {
 		taken.latency = time.Duration(all.Waited / int64(all.Answered))
 	}
-	taken.overloaded = all.Refused > all.Answered/refusedOneIn
+	taken.overloaded, taken.hindered = all.Refused > all.Answered/refusedOneIn, all.StoodBack > all.Transactions/hinderedOneIn
 	everyone := len(s.tallies) >= s.width || now >= s.sampleBegan+2*shortestSample // clients may be unable to use some
 	return taken, everyone && all.Batches >= uint64(roundsSampled*len(s.tallies)) || now >= s.sampleBegan+longestSample
 }
@@ -140,11 +144,12 @@ func (s *spreader) sample(now time.Duration) (taken sample, whole bool) {
 func addTally(sum, t *seampb.Tally) {
 	sum.Took, sum.Transactions, sum.Batches = sum.Took+t.Took, sum.Transactions+t.Transactions, sum.Batches+t.Batches
 	sum.Answered, sum.Refused, sum.Waited = sum.Answered+t.Answered, sum.Refused+t.Refused, sum.Waited+t.Waited
+	sum.StoodBack += t.StoodBack
 }
 
 // review ends a window if one is due, and has its tally go to the first coordinator.
 func (s *Service) review() {
-	t := s.spreader.endWindow(s.now, s.logic.Stats.Transactions, s.logic.Stats.Batches)
+	t := s.spreader.endWindow(s.now, s.logic.Stats)
 	switch {
 	case t == nil, s.beside != nil, s.cfg.SpreadFrom() == 1:
 	case !s.cfg.Outranked():

@@ -115,3 +115,21 @@ func TestNextInLineGoesOnWithAsManyCoordinators(t *testing.T) {
 		t.Errorf("with spreading turned off it has %d", s.width)
 	}
 }
+
+func TestNoMoreCoordinatorsAreTriedForABacklogOrASlowRange(t *testing.T) {
+	for _, c := range []struct {
+		hindered      bool
+		latencyFactor float64
+		climbs        bool
+	}{{false, 1, true}, {true, 1, false}, {false, 0.7, false}} {
+		var l ladder
+		s := sample{rate: 5000, batch: 1000, latency: 3 * time.Second, hindered: c.hindered}
+		for i := range 3 {
+			l.take(time.Minute+time.Duration(i)*shortestSample, s, 400, 15)
+			s.latency = time.Duration(float64(s.latency) * c.latencyFactor)
+		}
+		if l.level > 0 != c.climbs {
+			t.Errorf("%+v: it is at level %d", c, l.level)
+		}
+	}
+}

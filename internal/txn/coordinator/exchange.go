@@ -208,9 +208,10 @@ func (s *session) exchanged(f *flight, resp *seampb.Response) {
 	}
 	s.land(f)
 	ahead := fetchAhead(f.slots, prefetch.Value, (*slot).fetchWaiting, (*slot).fetchWaiter)
+	slowly := s.now-f.sent > s.patience()
 	for _, l := range f.slots {
 		ahead()
-		l.flight = nil
+		l.flight, l.cameSlowly = nil, slowly
 	}
 	if resp.Error != nil {
 		s.refused(f, resp.Error)

@@ -28,13 +28,23 @@ type referee struct{ s *session }
 // passOver counts a batch that a transaction misses. If younger ones may be the cause, it soon keeps its keys from them.
 func (r referee) passOver(t *Transaction, overtaken bool) {
 	if overtaken && t.passes >= mostPasses {
-		for l := range t.slots {
-			if t.passes >= mostVitalPasses || !l.isVital(len(r.s.active)) {
-				l.keptIn = r.s.passes
-			}
-		}
+		r.keep(t, t.passes >= mostVitalPasses)
 	}
 	t.passes++
+}
+
+// keep has younger transactions leave a transaction's keys alone in this pass. While it waits for a slow range, that is only
+// those whose locks came slowly too. The others can be had again within a round, and that range may be away.
+func (r referee) keep(t *Transaction, vitalToo bool) {
+	waitsLong := false
+	for l := range t.slots {
+		waitsLong = waitsLong || l.flight != nil && r.s.now-l.flight.sent > r.s.patience()
+	}
+	for l := range t.slots {
+		if (vitalToo || !l.isVital(len(r.s.active))) && (!waitsLong || l.cameSlowly) {
+			l.keptIn = r.s.passes
+		}
+	}
 }
 
 // waitInLine is for a transaction that lacks a key which another session has.
@@ -49,11 +59,8 @@ func (r referee) waitInLine(t *Transaction, busy *slot) {
 
 // keepIfRebuffed does nothing for the many that wait for one turn, or some would always be keeping the busiest keys.
 func (r referee) keepIfRebuffed(t *Transaction) {
-	if t.rebuffs < mostRebuffs {
-		return
-	}
-	for l := range t.slots {
-		l.keptIn = r.s.passes
+	if t.rebuffs >= mostRebuffs {
+		r.keep(t, true)
 	}
 }
 

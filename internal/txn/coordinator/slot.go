@@ -35,6 +35,8 @@ type slot struct {
 	retryAt  time.Duration
 	// keptIn is the pass in which an older transaction has kept it from younger ones.
 	keptIn uint64
+	// cameSlowly is set if its last step was overdue.
+	cameSlowly bool
 	// excusedUntil is the deadline of a transaction that has kept it through a survey, however long that takes.
 	excusedUntil time.Duration
 	adding
