@@ -263,7 +263,7 @@ func TestRestoreEndsEarlierPinsAndMayStopTheOldCluster(t *testing.T) {
 	mark := filepath.Join(dir, backup.ReplacedMark(decode[struct{ Cluster string }](s, "cluster", "status").Cluster))
 	_, s = startCluster(t, local.Config{Nodes: 1})
 	s.ok("pin", "create", "early", "--ttl", "1h")
-	s.restore(dir, "--stop-old-cluster")
+	s.warns("once its backup has seen the mark", "restore", "--from", dir, "--stop-old-cluster")
 	if listed := s.ok("pin", "list"); strings.Contains(listed, "early") {
 		t.Error("the restored cluster has", listed)
 	}

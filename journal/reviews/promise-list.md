@@ -166,8 +166,8 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | --- | --- | --- |
 | P110 | A restore of any time that a backup covers equals a scan at that timestamp, whatever split, merged or failed meanwhile. Any other time is refused. | `backup`; replay, with `--backup`; *`TestBackupsInStorms`*, *`TestEveryCoveredTimeIsRestoredAndNoOther`* |
 | P111 | After a restore, a request ID that had applied by that time gets its first answer, and any other applies once. | `backup`; replay, with `--backup`; *`TestBackupUndoesAMistake`* |
-| P478 | A standby serves nobody until `seam open`. It then equals a restore of its time, request IDs included, whatever was killed, pruned or lost, and has all that its place had unless `--as-it-is` is given. | `standby`, `standby-place-lost`; *`TestStandbysInStorms`*, *`TestStandbyFollowsAnEncryptedBackup`* |
-| P479 | A standby takes the real cluster's settings, policies and audit trail, and its own prevail. It stops at a fork, and waits at the last whole time beside a lost range. An opening that is interrupted can be run again. | *`TestStandbysInStorms`*, *`TestAStandbyTakesBackARoundHoweverLongItHasWaited`*; at a fork or beside a lost range, from outside: nothing yet |
+| P478 | A standby serves nobody until `seam open`. It then equals a restore of its time, request IDs included, whatever was killed, pruned or lost, and has all that its place had unless `--as-it-is` is given. | `standby`, `standby-place-lost`; *`TestStandbysInStorms`*, *`TestStandbysOfARewrittenClusterInStorms`*, *`TestStandbyFollowsAnEncryptedBackup`* |
+| P479 | A standby takes the real cluster's settings, policies and audit trail, and its own prevail. It stops at a fork, and waits at the last whole time beside a lost range. An opening that is interrupted can be run again. | *`TestWhatAnOperatorSetsOrEndsOnAStandbyPrevails`*, *`TestStandbysInStorms`*, *`TestAStandbyTakesBackARoundHoweverLongItHasWaited`*; at a fork or beside a lost range, from outside: nothing yet |
 | P112 | A backup has every write that was acknowledged before its command began. It outlasts that command, and the node that runs it. | `backup`; replay, with `--backup`; *`TestFollowingOutlastsItsCommandAndItsOwner`* |
 | P113 | A backup that lacks its earlier files or its history is full, and never has a gap. Pruning keeps every time that it was asked to. | *`TestBackupIsFullOnceItsFilesOrItsHistoryAreGone`*, *`TestPruningKeepsEveryLaterTime`* |
 | P188 | No backup succeeds if it rests on a file that S3 has archived or denies. An archived backup on which nothing rests blocks no new one, and no prune. | *`TestBackupRestsOnNoArchivedFile`*, *`TestBackupRestsOnNoFileThatThePlaceDenies`*, *`TestArchivedBackupThatNothingRestsOnHoldsUpNothing`*; the real S3: nothing yet |

@@ -45,7 +45,7 @@ func (a *attempt) loadChange(v *seampb.Item) error {
 	return nil
 }
 
-// sweep deletes the keys that a load of the whole state lacks, and returns how far the load has got.
+// sweep deletes the keys that a load of the whole state lacks, and returns how far the load has got. Only release 0.4 sends such a load.
 func (a *attempt) sweep() (resume []byte, _ error) {
 	l, resume := a.w.Load, a.bounds.End
 	span := a.bounds.Intersect(keys.Span{Start: a.w.Key, End: l.End})

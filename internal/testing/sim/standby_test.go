@@ -230,6 +230,18 @@ func TestALateLoadBringsBackNoKeyThatAWholeRoundLacks(t *testing.T) {
 	s.openAt(s.at)
 }
 
+// Its nodes, and the logs that they leave, have the ranges find the keys to delete.
+func TestAWholeRoundOfReleaseFourStillSweeps(t *testing.T) {
+	s := newScriptedStandby(t, "a", "b", "c")
+	s.rewrite(func(b *madeUpBackup) { b.change([]string{"c"}, []string{"b"}) })
+	load := &seampb.Load{Backup: s.Record.Backup, Through: s.at, Versions: []*seampb.Item{s.items["a"], s.items["c"]}, Sweep: true}
+	s.deliver([]*seampb.Request{{Write: &seampb.Write{Key: []byte("a"), Mutation: &seampb.Mutation{}, Load: load}}})
+	if left := s.round(false); len(left) > 0 {
+		t.Error("it has left", left)
+	}
+	s.openAt(s.at)
+}
+
 func TestAnOvertakenCommandMovesNoRecord(t *testing.T) {
 	s := newScriptedStandby(t, "a")
 	slow := s.c.standby(s.bucket, s.c.asAdmin())
