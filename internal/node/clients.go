@@ -105,7 +105,7 @@ func (n *Node) makeClient() (err error) {
 	counts.Logger, counts.SlowAfter = n.cfg.Logger, n.slowAfter
 	n.transactions = transactions.New(transactions.Config{Client: n.client, Now: n.server.Now, Meter: counts, NoteKeys: n.server.NoteKeys,
 		Outranked: n.client.Outranked, Home: n.home, Route: n.directory.Lookup, Addresses: n.addresses, AddressOf: n.addressOf,
-		SpreadFrom: n.spreadFrom, TimeBounds: n.timeBounds,
+		SpreadFrom: n.spreadFrom, LatestTime: n.timeAtLatest,
 	})
 	n.wg.Go(func() { n.transactions.Run(n.ctx) })
 	return nil

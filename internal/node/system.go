@@ -106,11 +106,13 @@ func (n *Node) sureTime() int64 {
 	return 0
 }
 
-func (n *Node) timeBounds() (now, latest int64) {
+// timeAtLatest is sure only if the store was before it looked, or the bound could be from before an outage.
+func (n *Node) timeAtLatest() (latest int64, sure bool) {
 	if in := n.instance.Load(); in != nil {
-		return in.store.TimeBounds()
+		_, sure = in.store.Time()
+		_, latest = in.store.TimeBounds()
 	}
-	return 0, 0
+	return latest, sure
 }
 
 // timeForAges goes on by the machine's clock while the node is unsure, or a backup would seem to stop ageing.

@@ -16,4 +16,4 @@ A first version refused all recent reads in that state. An existing test rightly
 
 **What is left.** If the wrong clock is behind and restarts, the time stays behind by its absence until a third machine is heard. A client whose `Now` ran on meanwhile has its dated requests refused for that long.
 
-**The tests.** `TestOneWrongClockOfTwoHidesNoTime` and `TestOnlyADeadlineBetweenTwoClocksIsInDoubt`.
+**The tests.** `TestOneWrongClockOfTwoHidesNoTime` and `TestDeadlineIsNotJudgedByATimeThatIsInDoubt`.

@@ -41,8 +41,8 @@ type Config struct {
 	AddressOf func(store uint64) string
 	// SpreadFrom is the setting txn.spread-from.
 	SpreadFrom func() int64
-	// TimeBounds, unless it is nil, gives the cluster's time and the latest that the true time may be.
-	TimeBounds func() (now, latest int64)
+	// LatestTime is that of a coordinator.Coordinator.
+	LatestTime func() (latest int64, sure bool)
 }
 
 // Service is safe for concurrent use. One goroutine runs the coordinator. Its callers' goroutines plan
@@ -122,6 +122,7 @@ func New(cfg Config) *Service {
 func newService(cfg Config, epoch time.Time) *Service {
 	s := &Service{cfg: cfg, epoch: epoch, wake: make(chan struct{}, 1), round: cfg.Client.NewBatch()}
 	s.logic = coordinator.New(cluster{s})
+	s.logic.LatestTime = cfg.LatestTime
 	return s
 }
 
@@ -147,9 +148,6 @@ func (s *Service) Serve(ctx context.Context, share uint16, req *seampb.Request, 
 		resp := &seampb.Response{Error: &seampb.Error{Code: seampb.Error_INVALID_ARGUMENT, Message: why}}
 		s.count(req.Txn.Txn, nil, resp)
 		respond(resp)
-		return
-	} else if s.deadlineInDoubt(req.Txn.Txn) {
-		respond(&seampb.Response{Error: errClocksDisagree})
 		return
 	} else if s.cfg.NoteKeys != nil {
 		s.cfg.NoteKeys(req.Txn.Txn)

@@ -241,3 +241,37 @@ func TestTransactionThatExpiresLeavesNoLock(t *testing.T) {
 		t.Errorf("the next got %v", next.Response)
 	}
 }
+
+// The time falls into doubt while a capture waits for its lock. A repeat needs no time.
+func TestDeadlineIsNotJudgedByATimeThatIsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := startStill("a", "x")
+	defer c.Close()
+	c.LearnRoutes()
+	co, doubt, sure := c.NewCoordinator("X"), time.Duration(0), true
+	co.Home, co.logic.LatestTime = []byte("x"), func() (int64, bool) { return c.TrueTime() + int64(doubt), sure }
+	capture := func(id string, within time.Duration) *seampb.Txn {
+		txn := adding("a")
+		txn.RequestId = []byte("a/" + id)
+		txn.Checks = []*seampb.Check{{Condition: &seampb.Condition{Target: seampb.Condition_COMMIT_TIME, Relation: seampb.Condition_LESS, Number: c.TrueTime() + int64(within)}}}
+		return txn
+	}
+	first := capture("first", 10*time.Second)
+	co.TransactUnjudged(first, time.Minute, nil).Wait()
+	for _, then := range []struct {
+		txn             *seampb.Txn
+		sure            bool
+		refused, passes bool
+	}{
+		{capture("between", 10*time.Second), true, true, false}, {capture("later", time.Minute), true, false, true}, {capture("past", -time.Second), true, false, false},
+		{capture("unsure", time.Hour), false, true, false}, {capture("long past", -time.Second), false, false, false}, {first, false, false, true},
+	} {
+		doubt, sure = 0, true
+		call := co.TransactUnjudged(then.txn, time.Minute, nil)
+		c.RunFor(time.Microsecond)
+		doubt, sure = 20*time.Second, then.sure
+		if e := call.Wait().Error; (e != nil) != then.refused || e != nil && e.Class() != seampb.Transient || call.Result.GetBranch().GetSucceeded() != then.passes {
+			t.Errorf("%s got %v and %v", then.txn.RequestId, e, call.Result)
+		}
+	}
+}

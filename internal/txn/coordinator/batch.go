@@ -194,6 +194,9 @@ func (s *session) run(b *batch, t *Transaction) bool {
 	}
 	if t.see(); t.plan.Timed() { // it shares no timestamp, so that does not depend on what it decides
 		t.run.Outcome.Timestamp = t.stamp(s.timestamp(t, false))
+		if s.deadlineInDoubt(t, t.run.Outcome.Timestamp) {
+			return t.fail(errTimeInDoubt)
+		}
 	}
 	goesAhead := t.run.Decide()
 	if t.run.LacksKey() {

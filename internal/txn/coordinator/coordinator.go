@@ -84,6 +84,8 @@ type Coordinator struct {
 	proofs proofs
 	sequencing
 	Stats Stats
+	// LatestTime, unless it is nil, gives the latest that the true time may be. If it is not sure, that may be any time.
+	LatestTime func() (latest int64, sure bool)
 	// Shares has each transaction share its keys from its next Locks on. A backlog that came earlier would keep them from all other nodes.
 	Shares bool
 }

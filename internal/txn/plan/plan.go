@@ -267,6 +267,11 @@ func (p *Plan) addTime(of *seampb.Check, c check) error {
 // Timed reports whether what the transaction does depends on its timestamp. That must then be fixed before [Run.Decide].
 func (p *Plan) Timed() bool { return len(p.times) > 0 || p.stamps }
 
+// TestsTimeIn reports whether it compares its timestamp with any time from one through another.
+func (p *Plan) TestsTimeIn(from, through int64) bool {
+	return slices.ContainsFunc(p.times, func(c check) bool { return from <= c.Number && c.Number <= through })
+}
+
 func (p *Plan) addSteps(steps []*seampb.Step, guard []int32, depth int) error {
 	beside := branch{steps: steps}
 	for _, s := range steps {
