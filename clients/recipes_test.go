@@ -71,7 +71,7 @@ func TestTheManualsHoldHoldsOnce(t *testing.T) {
 		if said, _ := m.run(time.Now().UnixNano(), m.hold); !strings.Contains(said, "REQUEST_ID_REUSED") {
 			m.t.Errorf("with another expiry it says %s", said)
 		}
-		m.requireBooks("alice\t470\nshop\t30")
+		m.requireBooks("alice\t470\ncapture/7\t30\nshop\t30")
 	})
 }
 

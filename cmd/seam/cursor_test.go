@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
 )
 
@@ -239,4 +240,18 @@ func TestRestoreDropsEarlierCursors(t *testing.T) {
 	s.ok("restore", "--from", place)
 	s.prints("[]\n", "cursor", "list", "--json")
 	s.prints("paid\n", "get", "j/1", "--at", strings.TrimSpace(s.ok("cursor", "create", "w", "--prefix", "j/")))
+}
+
+func TestCursorThatIsAheadMovesNobodysClock(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, local.Config{Nodes: 1})
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
+	must(t, err)
+	defer c.Close()
+	_, err = c.CreateCursor(t.Context(), "w", []byte("a"), []byte("b"), 0)
+	must(t, err)
+	_, err = c.AdvanceCursor(t.Context(), "w", fmt.Sprint(c.Now()+4e9))
+	must(t, err)
+	_, err = c.Get(t.Context(), []byte("a"), client.At(c.Now()))
+	must(t, err)
 }

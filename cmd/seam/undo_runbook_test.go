@@ -132,10 +132,11 @@ func TestUndoNamesEveryValueThatIsNotBack(t *testing.T) {
 				if err := m.pay(1); !errors.Is(err, client.ErrExists) {
 					m.Fatalf("a payment before the undo gives %v", err)
 				}
+				add := regexp.MustCompile(`(?m)^  seam add .*$`).FindAllString(m.undo(3, `acct/alice had "100"`), -1)
 				for range 2 {
-					add := regexp.MustCompile(`(?m)^  seam add .*$`).FindAllString(m.undo(3, `acct/alice had "100"`), -1)
 					must(m.T, m.script(strings.Join(add, "\n")).Run())
 				}
+				m.undo(0, "Left")
 				must(m.T, m.pay(1))
 				m.requireStatementToEndWith("106")
 			})
@@ -272,8 +273,49 @@ func TestUndoAfterARestoreOfAnOlderValueFails(t *testing.T) {
 		must(m.T, m.pay(10))
 		m.deleteAll()
 		m.ok("restore", "--from", m.place, "--prefix", "acct/", "--at", older)
+		must(m.T, m.pay(1))
+		m.requireStatementToEndWith("11")
 		if said := m.undo(3, "an older value"); strings.Contains(said, "seam add") {
 			m.Errorf("it advises an add of money that is partly there: %s", said)
 		}
 	})
+}
+
+// Such a restore knows of no loss, so it must neither advise an add nor write to a key that has a value.
+func TestRestoreOfAPrefixLeavesLiveCountersAlone(t *testing.T) {
+	eachUndo(t, func(m *mishap) {
+		must(m.T, m.pay(10))
+		must(m.T, m.pay(10))
+		older := fmt.Sprint(decode[item](m.shell, "timestamp", "backup", "--to", m.place).Timestamp)
+		m.deleteAll()
+		m.ok("add", "acct/alice", "5")
+		live := m.ok("get", "acct/alice", "--json")
+		m.mentions("Left 1 key", "restore", "--from", m.place, "--prefix", "acct/", "--at", older)
+		m.prints(live, "get", "acct/alice", "--json")
+
+		m.deleteAll()
+		m.ok("backup", "--to", m.place)
+		_, said, code := m.run("restore", "--from", m.place, "--prefix", "acct/", "--as", "old/", "--deleted-from", fmt.Sprint(m.first), "--at", fmt.Sprint(m.last))
+		if code != 3 || !strings.Contains(said, `old/alice had "20"`) || strings.Contains(said, "seam add") {
+			m.Errorf("a copy of two losses exits with %d, and says %s", code, said)
+		}
+	})
+}
+
+func TestUndoOfAnOldDeleteNeedsAWord(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1, Settings: []string{"request.keep=1s"}})
+	s.ok("put", "hold", "30")
+	at := fmt.Sprint(decode[item](s, "timestamp", "del", "hold").Timestamp)
+	s.stdin = s.ok("export", "--prefix", "hold", "--deleted-from", at)
+	probes := 0
+	eventually(t, "request IDs of that time are forgotten", func() bool {
+		probes++
+		_, _, code := s.run("put", "probe", "", "--request-id", fmt.Sprint(probes), "--request-date", at)
+		return code == 4
+	})
+	s.fails(1, "--first-undo", "import", "-")
+	s.prints("", "scan", "--prefix", "hold")
+	s.ok("config", "set", "request.keep=1h")
+	s.prints("Wrote 1 key.\n", "import", "-", "--first-undo")
 }

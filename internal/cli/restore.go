@@ -120,6 +120,7 @@ the key. See docs/backup.md.`,
 	f.BoolVar(&o.follow, "follow", false, `keep the cluster closed as a standby, and apply the backup as it grows, until "seam open"`)
 	f.StringVar(&prefix, "prefix", "", "restore only the absent keys that begin with `P`, into a live cluster")
 	f.StringVar(&as, "as", "", "put `Q` in the place of that prefix, to compare old and new")
+	addFirstUndoFlag(cmd)
 	f.Var(&o.deletedFrom, "deleted-from", "with --prefix: restore the keys that were deleted at this time or later")
 	// --past-fork is off by default, since the later backups may be a drill's. Give it if they are not, and the place cannot be changed (journal/bugs/bug-copy-writes-first.md).
 	f.BoolVar(&o.pastFork, "past-fork", false, "if two copies of the cluster have used the place: take its later backups for the real one's")
@@ -272,7 +273,9 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	return s.fill(c, false, at, func(f *rows.Filler) error {
 		return read(ctx, image, keys.Prefix(prefix), func(row rows.Row) error {
 			if !bytes.Equal(as, prefix) { // a copy undoes nothing
-				row.Key, row.Created, row.DeletedAt = slices.Concat(as, row.Key[len(prefix):]), 0, 0
+				row.Key, row.Created = slices.Concat(as, row.Key[len(prefix):]), 0
+			} else if deletedFrom == 0 {
+				row = row.PastLostWrites(time.Duration(c.Now() - at))
 			}
 			return f.Put(ctx, row)
 		})

@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,9 +28,24 @@ type filledJSON struct {
 	Timestamp stamp `json:"timestamp,omitempty"`
 }
 
+const firstUndoFlag = "first-undo"
+
+// --first-undo is off by default, since a second undo can make money twice. Give it if nobody has undone an old delete (journal/decisions/undo.md).
+func addFirstUndoFlag(cmd *cobra.Command) {
+	cmd.Flags().BoolFunc(firstUndoFlag, "undo a delete that is older than request.keep, since nobody has undone it before", func(text string) error {
+		if text != "true" {
+			return errors.New("it takes no value")
+		}
+		return nil
+	})
+}
+
 // fill writes the rows that some source puts, and prints what became of them.
 func (s *session) fill(c *client.Client, overwrite bool, at int64, source func(*rows.Filler) error) error {
 	f, steps := &rows.Filler{Client: c, Overwrite: overwrite}, s.steps()
+	if s.given(firstUndoFlag) {
+		f.NoUndoBefore = c.Now()
+	}
 	f.Progress = func() { steps.say(plural(f.Written+f.Kept, "row") + " so far") }
 	owed := false
 	f.Report = func(l rows.Loss) {
@@ -46,7 +62,9 @@ func (s *session) fill(c *client.Client, overwrite bool, at int64, source func(*
 	if f.Renumbered > 0 {
 		fmt.Fprintf(s.err, "warning: the sequence numbers of %s begin again, since only after \"seam upgrade\" can they be kept\n", plural(f.Renumbered, "counter"))
 	}
-	if err != nil && f.Written > 0 {
+	if errors.Is(err, rows.ErrMayBeRepeat) {
+		return fmt.Errorf("%w. A second undo could bring back what was rightly deleted since. If there has been none, pass --%s", err, firstUndoFlag)
+	} else if err != nil && f.Written > 0 {
 		return fmt.Errorf("%w; %s had been written, and it is safe to run the command again", err, plural(f.Written, "key"))
 	} else if err != nil {
 		return err
@@ -68,8 +86,11 @@ func (s *session) fill(c *client.Client, overwrite bool, at int64, source func(*
 
 // addCommand is what gives a counter a value that it has lost, quoted for a shell.
 func addCommand(l rows.Loss) string {
+	if _, err := strconv.ParseInt(string(l.Value), 10, 64); err != nil {
+		return fmt.Sprintf("It is too large for \"seam add\": commit a wide add of it, under the request ID %s.", l.RequestID())
+	}
 	key := "'" + strings.ReplaceAll(keys.Escape(l.Key), "'", `'\''`) + "'"
-	return fmt.Sprintf("seam add --request-id %s --escaped -- %s %s", l.RequestID(), key, l.Value)
+	return fmt.Sprintf("seam add --request-id %s --request-date %d --escaped -- %s %s", l.RequestID(), l.Date, key, l.Value)
 }
 
 func newImport() *cobra.Command {
@@ -120,6 +141,7 @@ the command names its key, and fails once it has written the rest.`,
 	})
 	cmd.Flags().Lookup("escaped").Usage = `read \xNN in the rows as a byte, as "seam scan --json" writes it`
 	cmd.ValidArgsFunction = nil
+	addFirstUndoFlag(cmd)
 	return cmd
 }
 

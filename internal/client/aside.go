@@ -116,6 +116,17 @@ func (c *Client) reachAll(ctx context.Context, spans []keys.Span, after time.Dur
 		}
 	}
 	if !long.Stop() {
-		time.AfterFunc(asideAfter, func() { c.stalls.aside.Add(-1) }) // its caller may be about to send it again
+		c.leaveAside()
+	}
+}
+
+// leaveAside ends a write's count only after a while, since its caller may be about to send it again.
+func (c *Client) leaveAside() { time.AfterFunc(asideAfter, func() { c.stalls.aside.Add(-1) }) }
+
+// noteTimeout counts a write whose time ran out in its room, as it does if one attempt waits for a lock.
+func (k *call) noteTimeout(err error) {
+	if k.room != nil && errors.Is(err, context.DeadlineExceeded) {
+		k.c.stalls.aside.Add(1)
+		k.c.leaveAside()
 	}
 }

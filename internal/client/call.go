@@ -273,6 +273,7 @@ func (k *call) finish(resp *seampb.Response, err error) {
 	}
 	k.c.clock.reach(max(resp.GetTimestamp(), resp.GetRequest().GetTimestamp()))
 	k.c.pending.Add(-1)
+	k.noteTimeout(err)
 	if step := k.step; step != nil {
 		k.countAt(nil)
 		k.c.routes.Learn(resp.GetReplica().GetRoute())

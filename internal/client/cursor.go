@@ -201,7 +201,7 @@ func (c *Client) askCursors(ctx context.Context, req *seampb.CursorRequest) (lis
 				return nil, 0, fmt.Errorf("%w, since an earlier attempt had no answer: %v", ErrUnknownOutcome, a.err)
 			}
 			for _, cursor := range a.GetCursors() {
-				c.clock.reach(cursor.Timestamp)
+				c.clock.reach(cursor.Created) // its timestamp is a caller's word, and may be ahead
 				list = append(list, Cursor{cursor.Name, cursor.Start, cursor.End, cursor.Timestamp, PositionAt(c, cursor.Timestamp), time.Duration(cursor.Ttl), cursor.By, cursor.Timestamp == cursor.Created, cursor.Created})
 			}
 			return list, a.GetAsOf(), a.err

@@ -26,6 +26,7 @@ All three clients call the outcome unknown if an earlier attempt had no answer.
 
 ## What it costs
 
+The Go client of 0.4 cannot drop a lapsed cursor, so for it one still begins anew.
 A create or a drop takes one more read. A reader whose cursor has lapsed must drop it, where it used to look at `new`.
 The ends share the cursors' 12 KiB. If live cursors need the room, the oldest lapsed one is forgotten.
 

@@ -19,3 +19,5 @@ Two hangs were the node's. A feed over HTTP had a minute for each write, so a sl
 A transaction that waited for a lost range left its room after a second, which a package's attempt never lasts. It now leaves after a quarter of its time.
 
 The tests are in each package's tests of retries, and `TestFeedOverHTTPHasNoDeadline`. All the packages' tests now run with a proxy that fails them.
+
+`TestBriefBatchGetsPastTransactionsThatWait` failed in half of its runs at first. One attempt can wait for a lock for the whole call, and so never stand aside. A call that runs out of time in its room now counts as one that has.

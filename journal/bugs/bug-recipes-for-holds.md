@@ -12,3 +12,5 @@ Outside tests of the packages and a trial of a ledger found these.
 A refund now takes an exclusive lock on its payer, as every wide add does.
 
 `clients/recipes_test.go` and `TestTutorialsHoldsMoveMoneyOnce` run the recipes as printed, twice, and cut short after each step.
+
+The first fix gave the capture the authorization's date, so it was refused after `request.keep`, as a test of that fix found. It now has a journal entry instead.

@@ -26,6 +26,13 @@ It must tell "put back, and paid since" from "begun again", or it would advise a
 
 The request ID is still needed, for a hold that is put back and then rightly voided. Nothing is left of that key to carry a mark.
 
+The ID has the delete's time as its date. Without one, a run a day later brought that hold back. So an older delete is refused, unless the operator says with `--first-undo` that it was never undone.
+
+## A restore that undoes no delete
+
+At first `seam restore --prefix` also named each counter that had been created since its backup, and advised the add. A test showed that this doubles a balance which an undo or a later backup has put back.
+It knows of no loss, so it now only fills absent keys. Nor does it know a counter's last version. It adds one for each microsecond since the backup, since sequence numbers may skip but not repeat.
+
 ## What it costs
 
-A row of an undo or of a prefix restore takes a read and a write, where it took a write. An undo leaves a request ID for each key.
+A row of an undo takes a read and a write, where it took a write. An undo leaves a request ID for each key.

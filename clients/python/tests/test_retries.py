@@ -18,6 +18,8 @@ import grpc
 from seamkv import AsyncClient, Client, DeclinedError, Hold, InvalidError, Is, OutcomeUnknownError, Transaction, UnavailableError
 from seamkv import _wire_pb2 as wire
 from seamkv._clock import Clock
+from seamkv._nodes import Failure
+from seamkv._retry import Call
 
 # The nodes' clock, which is years from this machine's.
 NOW = 1_500_000_000_000_000_000
@@ -135,7 +137,6 @@ class Retries(unittest.TestCase):
             (["break", "INVALID"], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
             (["OUTCOME_UNKNOWN", "TIMESTAMP_IN_FUTURE"], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
             (["break", "REQUEST_ID_REUSED"], InvalidError, "REQUEST_ID_REUSED"),
-            (["UNAVAILABLE", "INVALID"], InvalidError, "INVALID"),
             (["hang"], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
             ([999], OutcomeUnknownError, "OUTCOME_UNKNOWN"),
             (["REQUEST_ID_FORGOTTEN"], OutcomeUnknownError, "REQUEST_ID_FORGOTTEN"),
@@ -148,6 +149,14 @@ class Retries(unittest.TestCase):
                 error = caught.exception
                 self.assertEqual((error.reason, error.request_id, error.request_date), (reason, "id", NOW))
         self.assertRaises(UnavailableError, Fake(self, "break").seam.commit, Transaction().get("a"), timeout=0.2)
+
+    def test_a_refusal_leaves_no_doubt(self) -> None:
+        """It has no nodes, since an attempt that ran out of time on a busy machine would rightly leave one."""
+        call, answers = Call(SimpleNamespace(enter=lambda: None, closed=False), 60), ["UNAVAILABLE", "INVALID"]
+        call.writes, call.request_id, call.request_date = True, "id", NOW
+        with self.assertRaises(InvalidError) as caught:
+            asyncio.run(call.run(lambda _: asyncio.sleep(0, Failure(answers.pop(0), ""))))
+        self.assertEqual((caught.exception.reason, caught.exception.request_id, caught.exception.request_date), ("INVALID", "id", NOW))
 
     def test_a_call_on_a_cursor_names_one_moment_in_all_its_attempts_and_hides_no_change(self) -> None:
         creating, dropping = Fake(self, "break"), Fake(self, "break", "NOT_FOUND")

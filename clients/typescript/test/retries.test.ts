@@ -139,7 +139,6 @@ test("an error says that nothing changed only if no attempt may have applied", a
     [["break", Reason.INVALID], "OutcomeUnknownError", "OUTCOME_UNKNOWN"],
     [[Reason.OUTCOME_UNKNOWN, Reason.TIMESTAMP_IN_FUTURE], "OutcomeUnknownError", "OUTCOME_UNKNOWN"],
     [["break", Reason.REQUEST_ID_REUSED], "InvalidError", "REQUEST_ID_REUSED"],
-    [[Reason.UNAVAILABLE, Reason.INVALID], "InvalidError", "INVALID"],
     [["hang"], "OutcomeUnknownError", "OUTCOME_UNKNOWN"],
     [[999], "OutcomeUnknownError", "OUTCOME_UNKNOWN"],
     [[Reason.REQUEST_ID_FORGOTTEN], "OutcomeUnknownError", "REQUEST_ID_FORGOTTEN"],
@@ -153,6 +152,11 @@ test("an error says that nothing changed only if no attempt may have applied", a
       await assert.rejects(seam.transfer("a", "b", 1n, { ...options, timeoutMs }), { name, reason, ...options });
     }),
   );
+  // This one has no nodes, since an attempt that ran out of time on a busy machine would rightly leave a doubt.
+  const [{ Call }, { Failure }] = [inside("retry.js"), inside("nodes.js")];
+  const [call, answers] = [new Call({}, 60_000), ["UNAVAILABLE", "INVALID"]];
+  const refused = Object.assign(call, { writes: true, request: options }).run(async () => new Failure(answers.shift(), ""));
+  await assert.rejects(refused, { name: "InvalidError", reason: "INVALID", ...options });
   const { seam } = await start(t, "break");
   await assert.rejects(seam.commit(new Transaction().get("a"), { timeoutMs: 200 }), { name: "UnavailableError" });
 });

@@ -22,6 +22,8 @@ type Filler struct {
 	// Overwrite replaces the values of keys that have one. It is off by default, so that a repeat or a wrong file destroys
 	// nothing. Give it to correct keys.
 	Overwrite bool
+	// NoUndoBefore, unless it is 0, is somebody's word that no row's delete was undone before that time.
+	NoUndoBefore int64
 	// Progress, if set, is called after each batch.
 	Progress func()
 	// Report is told of each lost value that is not back, one call at a time.
@@ -58,10 +60,14 @@ func (f *Filler) Put(ctx context.Context, row Row) error {
 		f.version = v
 	}
 	// Of the values that a key has lost, the latest comes first, and no other may replace it.
-	overwrite := f.Overwrite && (row.DeletedAt == 0 || !bytes.Equal(row.Key, f.last))
+	earlier := row.DeletedAt != 0 && bytes.Equal(row.Key, f.last)
+	overwrite := f.Overwrite && !earlier
 	f.last = row.Key
-	if row.Created != 0 && !overwrite {
+	if row.DeletedAt != 0 && row.Created != 0 && !overwrite {
 		f.inFlight.Go(func() { f.note(row, f.revive(ctx, row)) })
+		return nil
+	} else if earlier {
+		f.note(row, Superseded)
 		return nil
 	}
 	f.inFlight.Add(1)
@@ -101,7 +107,7 @@ func (f *Filler) note(row Row, err error) {
 		}
 	case lost:
 		f.Lost++
-		f.Report(Loss{row, why})
+		f.Report(Loss{row, why, f.dateOf(row)})
 	case errors.Is(err, client.ErrConditionFailed):
 		f.Kept++
 	case f.err == nil || errors.Is(err, client.ErrUnknownOutcome):

@@ -2,9 +2,11 @@ package rows
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/client"
@@ -17,8 +19,12 @@ const (
 	WrittenAgain Cause = "the key has had another value since"
 	DeletedAgain Cause = "it was put back before, and the key has been deleted since"
 	OlderIsBack  Cause = "an older value of the key was put back instead"
+	Superseded   Cause = "the key has lost a later value too"
 	NotUpgraded  Cause = `a counter gets its sequence number back only after "seam upgrade"`
 )
+
+// ErrMayBeRepeat ends an undo that could make money twice.
+var ErrMayBeRepeat = errors.New("the delete is older than request.keep, so nothing shows whether it has been undone before")
 
 func (c Cause) Error() string { return string(c) }
 
@@ -26,6 +32,8 @@ func (c Cause) Error() string { return string(c) }
 type Loss struct {
 	Row
 	Cause Cause
+	// Date is that of its RequestID.
+	Date int64
 }
 
 // IsOwed reports whether the loss is a counter's, whose key has counted on without it.
@@ -43,30 +51,29 @@ func (r Row) isIn(item client.Item) bool {
 	return item.Created == r.Created || item.Created == r.revivedAt()
 }
 
-// revive puts a key back with its version.
-// It returns ErrConditionFailed if nothing is missing, and a Cause if the value is not back.
+// dateOf returns a time before any undo of the row's delete.
+func (f *Filler) dateOf(row Row) int64 { return cmp.Or(f.NoUndoBefore, row.DeletedAt) }
+
+// revive undoes a delete. It returns ErrConditionFailed if nothing is missing, and a Cause if the value is not back.
 func (f *Filler) revive(ctx context.Context, row Row) error {
-	undoes := row.DeletedAt != 0
 	before, err := f.Client.Get(ctx, row.Key)
 	switch {
 	case err != nil:
 		return err
 	case row.isIn(before.Item):
 		return client.ErrConditionFailed
-	case undoes && hasSequence(row.Item) && !f.canRevive():
+	case hasSequence(row.Item) && !f.canRevive():
 		return NotUpgraded
 	}
 	// The ID keeps a second run from bringing back what was rightly deleted after the first, such as a hold that has been voided.
-	var once []client.WriteOption
-	if undoes {
-		once = append(once, client.RequestID(fmt.Sprintf("undo-%d", row.DeletedAt)))
-	}
-	put := f.putOf(row, false)
-	found, err := f.Client.Mutate(ctx, row.Key, put, append(once, client.WithPrevious())...)
+	put, once := f.putOf(row, false), client.DatedRequestID(fmt.Sprintf("undo-%d", row.DeletedAt), f.dateOf(row))
+	found, err := f.Client.Mutate(ctx, row.Key, put, once, client.WithPrevious())
 	if errors.Is(err, client.ErrNoRoomForID) {
 		found, err = f.Client.Mutate(ctx, row.Key, put, client.WithPrevious())
 	}
 	switch {
+	case errors.Is(err, client.ErrForgotten):
+		return ErrMayBeRepeat
 	case err == nil && found.Timestamp > before.Timestamp:
 		return nil
 	case err == nil && before.Found && before.Created == found.Timestamp: // an earlier run's, which could not set the time
@@ -75,11 +82,11 @@ func (f *Filler) revive(ctx context.Context, row Row) error {
 		return DeletedAgain
 	case !errors.Is(err, client.ErrConditionFailed) || row.isIn(found.Item):
 		return err
-	case undoes && found.Created <= row.Modified:
+	case found.Created <= row.Modified:
 		return OlderIsBack
-	case isCounter(row.Value) && isCounter(found.Value) && (undoes || found.Created > row.Modified && f.canRevive()):
+	case isCounter(row.Value) && isCounter(found.Value):
 		return f.countOn(ctx, row, found.Item)
-	case undoes && !bytes.Equal(row.Value, found.Value):
+	case !bytes.Equal(row.Value, found.Value):
 		return WrittenAgain
 	}
 	return err
@@ -87,14 +94,30 @@ func (f *Filler) revive(ctx context.Context, row Row) error {
 
 // countOn has a counter that has begun again go on from its lost version, so that it numbers no line twice.
 func (f *Filler) countOn(ctx context.Context, lost Row, found client.Item) error {
-	if found.Version >= lost.Version {
-		return WrittenAgain
+	if found.Version < lost.Version {
+		behind := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_LESS, Number: lost.Version}
+		exists := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_GREATER}
+		_, err := f.Client.Mutate(ctx, lost.Key, &seampb.Mutation{Kind: seampb.Mutation_TOUCH, LeastVersion: lost.Version, Conditions: []*seampb.Condition{exists, behind}})
+		if err != nil && !errors.Is(err, client.ErrConditionFailed) {
+			return err
+		}
 	}
-	behind := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_LESS, Number: lost.Version}
-	exists := &seampb.Condition{Target: seampb.Condition_VERSION, Relation: seampb.Condition_GREATER}
-	_, err := f.Client.Mutate(ctx, lost.Key, &seampb.Mutation{Kind: seampb.Mutation_TOUCH, LeastVersion: lost.Version, Conditions: []*seampb.Condition{exists, behind}})
-	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
+	added, err := f.Client.RequestStatus(ctx, lost.Key, client.DatedRequestID(Loss{Row: lost}.RequestID(), f.dateOf(lost)))
+	if errors.Is(err, client.ErrForgotten) || err == nil && added.State == client.RequestUnknown {
+		return ErrMayBeRepeat
+	} else if err != nil {
 		return err
+	} else if added.State == client.RequestApplied {
+		return client.ErrConditionFailed
 	}
 	return WrittenAgain
+}
+
+// PastLostWrites gives a counter of a backup a version beyond any that it can have reached in so long, at a write each microsecond.
+// Its statement may have later lines, whose numbers it must not use again.
+func (r Row) PastLostWrites(since time.Duration) Row {
+	if isCounter(r.Value) {
+		r.Version += max(since.Microseconds(), 0)
+	}
+	return r
 }

@@ -44,7 +44,7 @@ type line struct {
 // A Row is a key's value as some source has it. Numbers that the source lacks are 0.
 type Row struct {
 	client.Item
-	// DeletedAt is set if writing the row undoes a delete.
+	// DeletedAt is set if a delete took the value. Writing the row undoes that, unless Created is 0, as in a copy.
 	DeletedAt int64
 	// Earlier means that the source goes on with the key's later value.
 	Earlier bool

@@ -249,6 +249,8 @@ func (c call) create(ctx context.Context, asked *seampb.Cursor) (*seampb.Cursor,
 // mayBeginAnew returns why a name that has no cursor may not get one.
 func (c call) mayBeginAnew(name string, now *system.Copy) error {
 	switch ended := now.Ended(name); {
+	case ended.GetLapsed() && c.asOf == 0: // a Go client of release 0.4, which could not drop it
+		return c.mayChange(ended)
 	case ended.GetLapsed():
 		return cmp.Or(c.mayChange(ended), status.Errorf(codes.NotFound,
 			"it has expired or kept too much history, so the changes after %d are gone: drop it, create it again, and begin with a new copy", ended.Timestamp))
