@@ -23,29 +23,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ListMountsRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// As in BackupJob. It replaces any other at the same mount point.
-	Add           string `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
+type ListFoldersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Add           *UsedFolder            `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListMountsRequest) Reset() {
-	*x = ListMountsRequest{}
+func (x *ListFoldersRequest) Reset() {
+	*x = ListFoldersRequest{}
 	mi := &file_api_seampb_backups_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListMountsRequest) String() string {
+func (x *ListFoldersRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListMountsRequest) ProtoMessage() {}
+func (*ListFoldersRequest) ProtoMessage() {}
 
-func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
+func (x *ListFoldersRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_seampb_backups_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -57,47 +56,47 @@ func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListMountsRequest.ProtoReflect.Descriptor instead.
-func (*ListMountsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListFoldersRequest.ProtoReflect.Descriptor instead.
+func (*ListFoldersRequest) Descriptor() ([]byte, []int) {
 	return file_api_seampb_backups_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ListMountsRequest) GetPrefix() []byte {
+func (x *ListFoldersRequest) GetPrefix() []byte {
 	if x != nil {
 		return x.Prefix
 	}
 	return nil
 }
 
-func (x *ListMountsRequest) GetAdd() string {
+func (x *ListFoldersRequest) GetAdd() *UsedFolder {
 	if x != nil {
 		return x.Add
 	}
-	return ""
+	return nil
 }
 
-// Mounts is the record "archive-mounts", with the newest first.
-type Mounts struct {
+// UsedFolders is also the record "archive-folders".
+type UsedFolders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mounts        []string               `protobuf:"bytes,1,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	Folders       []*UsedFolder          `protobuf:"bytes,1,rep,name=folders,proto3" json:"folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mounts) Reset() {
-	*x = Mounts{}
+func (x *UsedFolders) Reset() {
+	*x = UsedFolders{}
 	mi := &file_api_seampb_backups_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mounts) String() string {
+func (x *UsedFolders) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mounts) ProtoMessage() {}
+func (*UsedFolders) ProtoMessage() {}
 
-func (x *Mounts) ProtoReflect() protoreflect.Message {
+func (x *UsedFolders) ProtoReflect() protoreflect.Message {
 	mi := &file_api_seampb_backups_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -109,16 +108,79 @@ func (x *Mounts) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mounts.ProtoReflect.Descriptor instead.
-func (*Mounts) Descriptor() ([]byte, []int) {
+// Deprecated: Use UsedFolders.ProtoReflect.Descriptor instead.
+func (*UsedFolders) Descriptor() ([]byte, []int) {
 	return file_api_seampb_backups_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Mounts) GetMounts() []string {
+func (x *UsedFolders) GetFolders() []*UsedFolder {
 	if x != nil {
-		return x.Mounts
+		return x.Folders
 	}
 	return nil
+}
+
+// UsedFolder says where files were written.
+type UsedFolder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hashes of its path, if it has an archive, and of its parent's.
+	Archive uint64 `protobuf:"fixed64,1,opt,name=archive,proto3" json:"archive,omitempty"`
+	Parent  uint64 `protobuf:"fixed64,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	// As in BackupJob.
+	Mount         string `protobuf:"bytes,3,opt,name=mount,proto3" json:"mount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedFolder) Reset() {
+	*x = UsedFolder{}
+	mi := &file_api_seampb_backups_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedFolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedFolder) ProtoMessage() {}
+
+func (x *UsedFolder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_seampb_backups_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedFolder.ProtoReflect.Descriptor instead.
+func (*UsedFolder) Descriptor() ([]byte, []int) {
+	return file_api_seampb_backups_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UsedFolder) GetArchive() uint64 {
+	if x != nil {
+		return x.Archive
+	}
+	return 0
+}
+
+func (x *UsedFolder) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *UsedFolder) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
 }
 
 type StartBackupRequest struct {
@@ -140,7 +202,7 @@ type StartBackupRequest struct {
 
 func (x *StartBackupRequest) Reset() {
 	*x = StartBackupRequest{}
-	mi := &file_api_seampb_backups_proto_msgTypes[2]
+	mi := &file_api_seampb_backups_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +214,7 @@ func (x *StartBackupRequest) String() string {
 func (*StartBackupRequest) ProtoMessage() {}
 
 func (x *StartBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_backups_proto_msgTypes[2]
+	mi := &file_api_seampb_backups_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +227,7 @@ func (x *StartBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartBackupRequest.ProtoReflect.Descriptor instead.
 func (*StartBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_backups_proto_rawDescGZIP(), []int{2}
+	return file_api_seampb_backups_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StartBackupRequest) GetNonce() uint64 {
@@ -218,7 +280,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_api_seampb_backups_proto_msgTypes[3]
+	mi := &file_api_seampb_backups_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +292,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_backups_proto_msgTypes[3]
+	mi := &file_api_seampb_backups_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +305,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_backups_proto_rawDescGZIP(), []int{3}
+	return file_api_seampb_backups_proto_rawDescGZIP(), []int{4}
 }
 
 type StopBackupRequest struct {
@@ -256,7 +318,7 @@ type StopBackupRequest struct {
 
 func (x *StopBackupRequest) Reset() {
 	*x = StopBackupRequest{}
-	mi := &file_api_seampb_backups_proto_msgTypes[4]
+	mi := &file_api_seampb_backups_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +330,7 @@ func (x *StopBackupRequest) String() string {
 func (*StopBackupRequest) ProtoMessage() {}
 
 func (x *StopBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_seampb_backups_proto_msgTypes[4]
+	mi := &file_api_seampb_backups_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +343,7 @@ func (x *StopBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopBackupRequest.ProtoReflect.Descriptor instead.
 func (*StopBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_seampb_backups_proto_rawDescGZIP(), []int{4}
+	return file_api_seampb_backups_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StopBackupRequest) GetNonce() uint64 {
@@ -302,12 +364,17 @@ var File_api_seampb_backups_proto protoreflect.FileDescriptor
 
 const file_api_seampb_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/seampb/backups.proto\x12\aseam.v1\x1a\x1fapi/seampb/system_records.proto\"=\n" +
-	"\x11ListMountsRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x10\n" +
-	"\x03add\x18\x02 \x01(\tR\x03add\" \n" +
-	"\x06Mounts\x12\x16\n" +
-	"\x06mounts\x18\x01 \x03(\tR\x06mounts\"\xad\x01\n" +
+	"\x18api/seampb/backups.proto\x12\aseam.v1\x1a\x1fapi/seampb/system_records.proto\"S\n" +
+	"\x12ListFoldersRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12%\n" +
+	"\x03add\x18\x02 \x01(\v2\x13.seam.v1.UsedFolderR\x03add\"<\n" +
+	"\vUsedFolders\x12-\n" +
+	"\afolders\x18\x01 \x03(\v2\x13.seam.v1.UsedFolderR\afolders\"T\n" +
+	"\n" +
+	"UsedFolder\x12\x18\n" +
+	"\aarchive\x18\x01 \x01(\x06R\aarchive\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x14\n" +
+	"\x05mount\x18\x03 \x01(\tR\x05mount\"\xad\x01\n" +
 	"\x12StartBackupRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -325,10 +392,9 @@ const file_api_seampb_backups_proto_rawDesc = "" +
 	"\vStartBackup\x12\x1b.seam.v1.StartBackupRequest\x1a\x13.seam.v1.BackupJobs\x12?\n" +
 	"\vListBackups\x12\x1b.seam.v1.ListBackupsRequest\x1a\x13.seam.v1.BackupJobs\x12=\n" +
 	"\n" +
-	"StopBackup\x12\x1a.seam.v1.StopBackupRequest\x1a\x13.seam.v1.BackupJobs2E\n" +
-	"\bArchives\x129\n" +
-	"\n" +
-	"ListMounts\x12\x1a.seam.v1.ListMountsRequest\x1a\x0f.seam.v1.MountsB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
+	"StopBackup\x12\x1a.seam.v1.StopBackupRequest\x1a\x13.seam.v1.BackupJobs2L\n" +
+	"\bArchives\x12@\n" +
+	"\vListFolders\x12\x1b.seam.v1.ListFoldersRequest\x1a\x14.seam.v1.UsedFoldersB#Z!github.com/seamkv/seam/api/seampbb\x06proto3"
 
 var (
 	file_api_seampb_backups_proto_rawDescOnce sync.Once
@@ -342,31 +408,34 @@ func file_api_seampb_backups_proto_rawDescGZIP() []byte {
 	return file_api_seampb_backups_proto_rawDescData
 }
 
-var file_api_seampb_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_seampb_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_seampb_backups_proto_goTypes = []any{
-	(*ListMountsRequest)(nil),  // 0: seam.v1.ListMountsRequest
-	(*Mounts)(nil),             // 1: seam.v1.Mounts
-	(*StartBackupRequest)(nil), // 2: seam.v1.StartBackupRequest
-	(*ListBackupsRequest)(nil), // 3: seam.v1.ListBackupsRequest
-	(*StopBackupRequest)(nil),  // 4: seam.v1.StopBackupRequest
-	(*Encryption)(nil),         // 5: seam.v1.Encryption
-	(*BackupJobs)(nil),         // 6: seam.v1.BackupJobs
+	(*ListFoldersRequest)(nil), // 0: seam.v1.ListFoldersRequest
+	(*UsedFolders)(nil),        // 1: seam.v1.UsedFolders
+	(*UsedFolder)(nil),         // 2: seam.v1.UsedFolder
+	(*StartBackupRequest)(nil), // 3: seam.v1.StartBackupRequest
+	(*ListBackupsRequest)(nil), // 4: seam.v1.ListBackupsRequest
+	(*StopBackupRequest)(nil),  // 5: seam.v1.StopBackupRequest
+	(*Encryption)(nil),         // 6: seam.v1.Encryption
+	(*BackupJobs)(nil),         // 7: seam.v1.BackupJobs
 }
 var file_api_seampb_backups_proto_depIdxs = []int32{
-	5, // 0: seam.v1.StartBackupRequest.encryption:type_name -> seam.v1.Encryption
-	2, // 1: seam.v1.Backups.StartBackup:input_type -> seam.v1.StartBackupRequest
-	3, // 2: seam.v1.Backups.ListBackups:input_type -> seam.v1.ListBackupsRequest
-	4, // 3: seam.v1.Backups.StopBackup:input_type -> seam.v1.StopBackupRequest
-	0, // 4: seam.v1.Archives.ListMounts:input_type -> seam.v1.ListMountsRequest
-	6, // 5: seam.v1.Backups.StartBackup:output_type -> seam.v1.BackupJobs
-	6, // 6: seam.v1.Backups.ListBackups:output_type -> seam.v1.BackupJobs
-	6, // 7: seam.v1.Backups.StopBackup:output_type -> seam.v1.BackupJobs
-	1, // 8: seam.v1.Archives.ListMounts:output_type -> seam.v1.Mounts
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: seam.v1.ListFoldersRequest.add:type_name -> seam.v1.UsedFolder
+	2, // 1: seam.v1.UsedFolders.folders:type_name -> seam.v1.UsedFolder
+	6, // 2: seam.v1.StartBackupRequest.encryption:type_name -> seam.v1.Encryption
+	3, // 3: seam.v1.Backups.StartBackup:input_type -> seam.v1.StartBackupRequest
+	4, // 4: seam.v1.Backups.ListBackups:input_type -> seam.v1.ListBackupsRequest
+	5, // 5: seam.v1.Backups.StopBackup:input_type -> seam.v1.StopBackupRequest
+	0, // 6: seam.v1.Archives.ListFolders:input_type -> seam.v1.ListFoldersRequest
+	7, // 7: seam.v1.Backups.StartBackup:output_type -> seam.v1.BackupJobs
+	7, // 8: seam.v1.Backups.ListBackups:output_type -> seam.v1.BackupJobs
+	7, // 9: seam.v1.Backups.StopBackup:output_type -> seam.v1.BackupJobs
+	1, // 10: seam.v1.Archives.ListFolders:output_type -> seam.v1.UsedFolders
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_seampb_backups_proto_init() }
@@ -381,7 +450,7 @@ func file_api_seampb_backups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_seampb_backups_proto_rawDesc), len(file_api_seampb_backups_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -209,7 +209,7 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Archives_ListMounts_FullMethodName = "/seam.v1.Archives/ListMounts"
+	Archives_ListFolders_FullMethodName = "/seam.v1.Archives/ListFolders"
 )
 
 // ArchivesClient is the client API for Archives service.
@@ -218,9 +218,9 @@ const (
 //
 // An archival's command writes the files itself, and only the cluster outlasts the machines that run it.
 type ArchivesClient interface {
-	// ListMounts returns the file systems that have had archives, once it has added any that the request names.
-	// It needs a certificate that may write the prefix. Before cluster version 5 there are none.
-	ListMounts(ctx context.Context, in *ListMountsRequest, opts ...grpc.CallOption) (*Mounts, error)
+	// ListFolders returns the folders that have had archives and then those of the backup jobs, each with the newest first.
+	// It first adds any that the request names, from cluster version 5 on. It needs a certificate that may write the prefix.
+	ListFolders(ctx context.Context, in *ListFoldersRequest, opts ...grpc.CallOption) (*UsedFolders, error)
 }
 
 type archivesClient struct {
@@ -231,10 +231,10 @@ func NewArchivesClient(cc grpc.ClientConnInterface) ArchivesClient {
 	return &archivesClient{cc}
 }
 
-func (c *archivesClient) ListMounts(ctx context.Context, in *ListMountsRequest, opts ...grpc.CallOption) (*Mounts, error) {
+func (c *archivesClient) ListFolders(ctx context.Context, in *ListFoldersRequest, opts ...grpc.CallOption) (*UsedFolders, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Mounts)
-	err := c.cc.Invoke(ctx, Archives_ListMounts_FullMethodName, in, out, cOpts...)
+	out := new(UsedFolders)
+	err := c.cc.Invoke(ctx, Archives_ListFolders_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -247,9 +247,9 @@ func (c *archivesClient) ListMounts(ctx context.Context, in *ListMountsRequest, 
 //
 // An archival's command writes the files itself, and only the cluster outlasts the machines that run it.
 type ArchivesServer interface {
-	// ListMounts returns the file systems that have had archives, once it has added any that the request names.
-	// It needs a certificate that may write the prefix. Before cluster version 5 there are none.
-	ListMounts(context.Context, *ListMountsRequest) (*Mounts, error)
+	// ListFolders returns the folders that have had archives and then those of the backup jobs, each with the newest first.
+	// It first adds any that the request names, from cluster version 5 on. It needs a certificate that may write the prefix.
+	ListFolders(context.Context, *ListFoldersRequest) (*UsedFolders, error)
 	mustEmbedUnimplementedArchivesServer()
 }
 
@@ -260,8 +260,8 @@ type ArchivesServer interface {
 // pointer dereference when methods are called.
 type UnimplementedArchivesServer struct{}
 
-func (UnimplementedArchivesServer) ListMounts(context.Context, *ListMountsRequest) (*Mounts, error) {
-	return nil, status.Error(codes.Unimplemented, "method ListMounts not implemented")
+func (UnimplementedArchivesServer) ListFolders(context.Context, *ListFoldersRequest) (*UsedFolders, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListFolders not implemented")
 }
 func (UnimplementedArchivesServer) mustEmbedUnimplementedArchivesServer() {}
 func (UnimplementedArchivesServer) testEmbeddedByValue()                  {}
@@ -284,20 +284,20 @@ func RegisterArchivesServer(s grpc.ServiceRegistrar, srv ArchivesServer) {
 	s.RegisterService(&Archives_ServiceDesc, srv)
 }
 
-func _Archives_ListMounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ListMountsRequest)
+func _Archives_ListFolders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListFoldersRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ArchivesServer).ListMounts(ctx, in)
+		return srv.(ArchivesServer).ListFolders(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Archives_ListMounts_FullMethodName,
+		FullMethod: Archives_ListFolders_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ArchivesServer).ListMounts(ctx, req.(*ListMountsRequest))
+		return srv.(ArchivesServer).ListFolders(ctx, req.(*ListFoldersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -310,8 +310,8 @@ var Archives_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*ArchivesServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "ListMounts",
-			Handler:    _Archives_ListMounts_Handler,
+			MethodName: "ListFolders",
+			Handler:    _Archives_ListFolders_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -110,4 +111,23 @@ func TestArchiveOfTwoClustersGivesWhatWasSavedLast(t *testing.T) {
 	s.prints("right\n", "get", "j/1")
 	s.backup(to)
 	s.mentions("leaves out the place's archive", "backup", "verify", to)
+}
+
+// The folder looks the same without its mount, as it does in a container.
+func TestRestoredClusterDoesNotBeginItsArchiveAnew(t *testing.T) {
+	t.Parallel()
+	_, old := startCluster(t, local.Config{Nodes: 1})
+	place, to := t.TempDir(), filepath.Join(t.TempDir(), "ledger")
+	old.ok("archive", "--prefix", "j/", "--to", to)
+	old.ok("put", "j/1", "kept")
+	old.backup(place)
+	_, restored := startCluster(t, local.Config{Nodes: 1})
+	restored.restore(place)
+	must(t, os.Rename(to, to+".away"))
+	for _, s := range []shell{old, restored} {
+		s.fails(1, "a mount is missing", "archive", "--prefix", "j/", "--to", to)
+		s.prints("kept\n", "get", "j/1")
+	}
+	must(t, os.Rename(to+".away", to))
+	restored.prints("Archived 1 key.\n", "archive", "--prefix", "j/", "--to", to)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -102,12 +103,12 @@ prefixes. "seam archive cat" reads it. See docs/archive.md.`,
 	return cmd
 }
 
-// requireMount begins no archive beneath a missing mount on which the cluster has had one. It has the cluster remember the place's.
+// requireMount begins no archive in a folder that has had one, or beneath a missing mount. It has the cluster remember the folder.
 func (s *session) requireMount(ctx context.Context, to string, bucket backup.Bucket, prefix []byte) error {
-	mount := place.Mount(to)
-	if mount == "" {
+	if !filepath.IsAbs(to) {
 		return nil
 	}
+	own := place.Used(to, place.Mount(to), true)
 	begun, err := archive.Begun(ctx, bucket)
 	if err != nil {
 		return err
@@ -115,14 +116,20 @@ func (s *session) requireMount(ctx context.Context, to string, bucket backup.Buc
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if !begun {
-		earlier, err := s.admin.ArchiveMounts(ctx, &seampb.ListMountsRequest{Prefix: prefix})
+		earlier, err := s.admin.ArchiveFolders(ctx, &seampb.ListFoldersRequest{Prefix: prefix})
 		if err != nil {
 			return withExitCode(err)
+		}
+		remedy := "if it is gone on purpose, create the empty file " + filepath.Join(to, archive.PlaceMark) + " first"
+		if slices.ContainsFunc(earlier, func(f *seampb.UsedFolder) bool { return f.Archive == own.Archive }) {
+			return fmt.Errorf("it has had an archive, and has none now, so a mount is missing; %s", remedy)
 		} else if lost := place.LostMount(to, earlier); lost != "" {
-			return fmt.Errorf("earlier archives are on %s, which this machine lacks, so a mount is missing; if it is gone on purpose, create the empty file %s first", lost, filepath.Join(to, archive.PlaceMark))
+			return fmt.Errorf("earlier archives or backups are on %s, which this machine lacks, so a mount is missing; %s", lost, remedy)
+		} else if err := archive.Begin(ctx, bucket); err != nil { // or the next run would take it for lost
+			return err
 		}
 	}
-	_, _ = s.admin.ArchiveMounts(ctx, &seampb.ListMountsRequest{Prefix: prefix, Add: mount}) // an archival goes on without the first range
+	_, _ = s.admin.ArchiveFolders(ctx, &seampb.ListFoldersRequest{Prefix: prefix, Add: own}) // an archival goes on without the first range
 	return nil
 }
 

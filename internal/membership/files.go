@@ -80,11 +80,11 @@ func (s *Saved) Identity() *Identity { return s.identity }
 // Copied reports whether the folder's files are not the ones that its last run wrote. The machine's sync counter then proves nothing,
 // since the folder may have run elsewhere and been put back. A founder that knows of no other node is excused: it has nobody to record it.
 func (s *Saved) Copied(company []string) bool {
-	return s.Moved() && (len(s.records.Records) > 1 || len(company) > 0)
+	return s.records.File == copiedFile && (len(s.records.Records) > 1 || len(company) > 0)
 }
 
-// Moved is Copied for any number of nodes.
-func (s *Saved) Moved() bool { return s.records.File == copiedFile }
+// Moved reports whether some run has found the folder to be a copy, and its ranges have yet to record that.
+func (s *Saved) Moved() bool { return s.records.Copied }
 
 // Store returns the one that the folder last ran, or 0.
 func (s *Saved) Store() uint64 { return s.records.Store }

@@ -43,7 +43,7 @@ type instance struct {
 	store       *store.Running
 	syncCounter *synccounter.File
 	keeper      *farewell.Keeper
-	// folderID tells the store's folder from its copies. copied is set if the last run is known to have been in another.
+	// folderID tells the store's folder from its copies. copied is set if it started as one.
 	folderID string
 	copied   bool
 	// beforeRelease, if set, runs once the store has closed cleanly, while its folder and its counter are still held.

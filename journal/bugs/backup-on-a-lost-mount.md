@@ -15,11 +15,15 @@ A new place, such as a dated one, is compared with the other jobs' mounts. Its f
 
 ## An archival did the same, and deleted the keys
 
-An outside test of the operator's tools found that. The command writes the files itself, perhaps from a container that keeps nothing, so the cluster now remembers the last 16 mounts that have had archives. No archive begins beneath one that is missing.
-Making no parent folder would need no record. But it misses a place just below the mount point, and refuses first runs that have always worked.
+An outside test of the operator's tools found that. The command writes the files itself, perhaps from a container that keeps nothing, so the cluster remembers for it.
+
+The first fix remembered only mounts. A test of that fix broke it three ways: a container's mount looks the same when the disk behind it is gone, a restored cluster remembered nothing, and a disk that had been replaced was missed night after night.
+So the cluster now remembers its last 32 folders, and a restore and a standby take that record along. A folder that has had an archive must have one, whatever its mount. A new folder is compared with the mounts of those and of the backup jobs, and the newest that says anything decides.
+
+To require a flag, or an existing folder, for a new archive would need no record. But it refuses the first runs of scripts that have always worked, and a script that always passes the flag has no guard.
 
 **The cost.** A new archive in a folder needs the first range, and a certificate that may write its prefix can see those mount points.
 
-**What is left.** The very first backup or archival to a share has nothing to compare with. Mounts are known only on Linux.
+**What is left.** The very first backup or archival to a share has nothing to compare with, and release 0.4 recorded none. Mounts are known only on Linux.
 
-**The tests** are `TestBackupDoesNotBeginAnewOnAnotherFileSystem`, `TestArchiveDoesNotBeginAnewBeneathALostMount` and `TestMountIsLostOnlyToTheFoldersBeneathIt`.
+**The tests** are `TestBackupDoesNotBeginAnewOnAnotherFileSystem`, `TestArchiveDoesNotBeginAnewBeneathALostMount`, `TestRestoredClusterDoesNotBeginItsArchiveAnew` and `TestMountIsLostOnlyToTheFoldersBeneathIt`.

@@ -9,6 +9,7 @@
 **The fix.** A job names up to five stores, each with a hash of its folder's inode and time of birth. Its owner renews those every second, so nodes can move one after another.
 A node takes a job unless some named store now has another folder and none has the same. It then says in the record that the job is paused, and `seam backup` resumes it.
 A job of 0.4 names no folders. It is paused if most of the nodes that answer found their files copied as they started.
+At first only the first start of a copy counted, so copies that had each started once alone ran the job, as a test of the fix found. It now counts until the ranges have recorded that start.
 
 | weighed, and not built | why not |
 | --- | --- |

@@ -22,8 +22,8 @@ const (
 	AuthorsKey = "authors"
 	// EarlierJobsKey says how far an earlier release had taken each job.
 	EarlierJobsKey = "earlier-jobs"
-	// ArchiveMountsKey has a seampb.Mounts, of 2 KiB at most.
-	ArchiveMountsKey = "archive-mounts"
+	// ArchiveFoldersKey has a seampb.UsedFolders, of 5 KiB at most. A restore takes it along.
+	ArchiveFoldersKey = "archive-folders"
 	// MaxBackups bounds the jobs under way, and the idle ones that have a pin. That keeps the record small.
 	MaxBackups = 16
 

@@ -37,14 +37,14 @@ func (c *Client) Widen(ctx context.Context) (*Client, error) {
 	return wide, nil
 }
 
-// ArchiveMounts calls ListMounts on the first endpoint that answers. A node of an earlier release knows of none.
-func (c *Client) ArchiveMounts(ctx context.Context, req *seampb.ListMountsRequest) ([]string, error) {
-	all, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.Mounts, error) {
-		all, err := seampb.NewArchivesClient(conn).ListMounts(ctx, req)
+// ArchiveFolders calls ListFolders on the first endpoint that answers. A node of an earlier release knows of none.
+func (c *Client) ArchiveFolders(ctx context.Context, req *seampb.ListFoldersRequest) ([]*seampb.UsedFolder, error) {
+	all, err := callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.UsedFolders, error) {
+		all, err := seampb.NewArchivesClient(conn).ListFolders(ctx, req)
 		if status.Code(err) == codes.Unimplemented {
 			return nil, nil
 		}
 		return all, err
 	})
-	return all.GetMounts(), err
+	return all.GetFolders(), err
 }

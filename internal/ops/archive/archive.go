@@ -62,7 +62,7 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 	at, err := r.snapshot(ctx, rest)
 	if err != nil {
 		return Result{}, err
-	} else if err := r.claim(ctx); err != nil {
+	} else if err := Begin(ctx, r.Place); err != nil {
 		return Result{}, fmt.Errorf("cannot write to the place: %w", err)
 	}
 	result := Result{Timestamp: at}
@@ -84,14 +84,14 @@ func (r Run) Do(ctx context.Context) (Result, error) {
 	return result, err
 }
 
-// claim leaves no mark in a place of the other kind.
-func (r Run) claim(ctx context.Context) error {
-	if err := backup.CheckKind(ctx, r.Place); err != nil {
+// Begin marks a place as an archive, unless it is of the other kind. Every run does so.
+func Begin(ctx context.Context, b backup.Bucket) error {
+	if err := backup.CheckKind(ctx, b); err != nil {
 		return err
-	} else if err := backup.WriteMark(ctx, r.Place, PlaceMark); err != nil {
+	} else if err := backup.WriteMark(ctx, b, PlaceMark); err != nil {
 		return err
 	}
-	return backup.ClaimKind(ctx, r.Place)
+	return backup.ClaimKind(ctx, b)
 }
 
 func limiterOf(perSecond int) *rate.Limiter {

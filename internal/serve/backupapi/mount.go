@@ -4,6 +4,7 @@ package backupapi
 // So a job remembers the file system of its place, and begins anew only there (R42).
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,12 +50,8 @@ func (s *Service) requireMounts(ctx context.Context, b backup.Bucket, to string,
 	if own := jobs.To(to); own.GetMount() != "" {
 		return s.requireMount(ctx, b, to, own.Mount, own.LatestFull)
 	}
-	var mounts []string
-	for _, j := range jobs.GetJobs() {
-		mounts = append(mounts, j.Mount)
-	}
 	return s.callsTo(to).do(ctx, func() error {
-		lost := place.LostMount(to, mounts)
+		lost := place.LostMount(to, foldersOf(jobs.GetJobs()))
 		if lost == "" {
 			return nil
 		} else if _, err := os.Stat(to); err == nil {
@@ -64,28 +61,38 @@ func (s *Service) requireMounts(ctx context.Context, b backup.Bucket, to string,
 	})
 }
 
-// maxArchiveMounts keeps their record small.
-const maxArchiveMounts = 16
+// foldersOf has the newest backup's first.
+func foldersOf(jobs []*seampb.BackupJob) (folders []*seampb.UsedFolder) {
+	for _, j := range slices.SortedFunc(slices.Values(jobs), func(a, b *seampb.BackupJob) int { return cmp.Compare(b.Latest, a.Latest) }) {
+		folders = append(folders, place.Used(j.To, j.Mount, false))
+	}
+	return folders
+}
 
-// ListMounts does for an archival what a job's record does for a backup.
-func (s *Service) ListMounts(ctx context.Context, req *seampb.ListMountsRequest) (*seampb.Mounts, error) {
-	grant, all := certs.GrantIn(ctx), new(seampb.Mounts)
+// maxArchiveFolders keeps their record small.
+const maxArchiveFolders = 32
+
+// ListFolders does for an archival what a job's record does for a backup.
+func (s *Service) ListFolders(ctx context.Context, req *seampb.ListFoldersRequest) (*seampb.UsedFolders, error) {
+	grant, all := certs.GrantIn(ctx), new(seampb.UsedFolders)
 	if err := grant.AwaitJudgment(ctx); err != nil {
 		return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
 	} else if err := grant.Allows(keys.Prefix(req.Prefix), true); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
-	} else if len(req.Add) > place.MaxMount {
+	} else if len(req.Add.GetMount()) > place.MaxMount {
 		return nil, status.Errorf(codes.InvalidArgument, "a mount has at most %d bytes", place.MaxMount)
-	} else if s.cfg.Version() < version.Five {
-		return all, nil
 	}
+	added := &seampb.UsedFolder{Archive: req.Add.GetArchive(), Parent: req.Add.GetParent(), Mount: req.Add.GetMount()} // with no unknown fields
 	return all, s.cfg.System.Update(ctx, func(c *system.Copy) ([]*seampb.SystemUpdate_Put, error) {
 		all.Reset()
-		if err := all.UnmarshalVT(c.Records.Get(system.ArchiveMountsKey)); err != nil || req.Add == "" || slices.Contains(all.Mounts, req.Add) {
+		if err := all.UnmarshalVT(c.Records.Get(system.ArchiveFoldersKey)); err != nil {
 			return nil, err
+		} else if req.Add == nil || s.cfg.Version() < version.Five || slices.ContainsFunc(all.Folders, added.EqualVT) {
+			all.Folders = append(all.Folders, foldersOf(c.Backups)...)
+			return nil, nil
 		}
-		others := slices.DeleteFunc(all.Mounts, func(mount string) bool { return place.MountPoint(mount) == place.MountPoint(req.Add) })
-		all.Mounts = append([]string{req.Add}, others[:min(len(others), maxArchiveMounts-1)]...)
-		return []*seampb.SystemUpdate_Put{c.Records.Replace(system.ArchiveMountsKey, wire.Encode(all))}, nil
+		others := slices.DeleteFunc(all.Folders, func(f *seampb.UsedFolder) bool { return f.Archive == added.Archive })
+		all.Folders = append([]*seampb.UsedFolder{added}, others[:min(len(others), maxArchiveFolders-1)]...)
+		return []*seampb.SystemUpdate_Put{c.Records.Replace(system.ArchiveFoldersKey, wire.Encode(all))}, nil
 	})
 }

@@ -30,7 +30,7 @@ func (s *Service) Update(ctx context.Context, puts Puts) error {
 			return nil, err
 		}
 		return &seampb.SystemUpdate{Puts: list}, err
-	}, system.PinsKey, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, system.ArchiveMountsKey)
+	}, system.PinsKey, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, system.ArchiveFoldersKey)
 	return err
 }
 

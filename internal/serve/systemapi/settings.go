@@ -56,7 +56,7 @@ func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seamp
 		}}))
 }
 
-// imported checks another cluster's records, and returns the puts that add its audit trail.
+// imported checks another cluster's records, and returns the puts that add its audit trail, and the folders of its archives.
 func imported(records system.Records) (*system.Copy, []*seampb.SystemUpdate_Put, error) {
 	other, err := system.Decode(records)
 	if err != nil {
@@ -66,6 +66,9 @@ func imported(records system.Records) (*system.Copy, []*seampb.SystemUpdate_Put,
 		return nil, nil, status.Error(codes.InvalidArgument, "the policies are unreadable")
 	}
 	var entries []*seampb.SystemUpdate_Put
+	if folders := other.Records.Get(system.ArchiveFoldersKey); folders != nil {
+		entries = append(entries, &seampb.SystemUpdate_Put{Key: system.ArchiveFoldersKey, Value: folders})
+	}
 	for _, t := range trims {
 		trail := other.Records.Under(t.Prefix)
 		if _, err := entriesIn(trail); err != nil {

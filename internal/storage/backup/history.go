@@ -201,11 +201,19 @@ func LostAfter(ctx context.Context, b Bucket, newest int64) (*Break, error) {
 }
 
 // firstLost returns an error for the first manifest that has left a receipt, and that some restore could use.
-// An earlier release's prune leaves the receipts of the times before the place's oldest.
-func (h History) firstLost() error {
+// An earlier release's prune leaves the receipts of the times before the place's oldest, but none of their data.
+func (h History) firstLost(ctx context.Context, b Bucket) error {
+	files, err := b.First(ctx, dataPrefix, dataPrefix+"~", 1)
+	if err != nil {
+		return err
+	}
+	var oldestData Name
+	if len(files) > 0 {
+		oldestData, _, _ = nameIn(files[0], dataPrefix)
+	}
 	latest, begun := h.latestWhole(), false
 	for _, e := range h {
-		begun = begun || e.whole
+		begun = begun || e.whole || e.Name == oldestData
 		if begun && e.gone() && (!e.inPart() || e.Timestamp > latest) {
 			return fmt.Errorf("%s was written, and is missing; if it was deleted on purpose, delete %s too: %w", e.File(), e.receipt.file(), fs.ErrNotExist)
 		}

@@ -356,3 +356,15 @@ func TestArchivedManifestsOfTwoJobsAreNoRivals(t *testing.T) {
 		}
 	}
 }
+
+func TestOldestManifestIsLostIfItsDataIsLeft(t *testing.T) {
+	s, data := newScribe(t, true), Name{0, 10}.DataPrefix()+"1"
+	oldest := s.write(full, 10)
+	s.write(full, 20)
+	must(t, errors.Join(WriteMark(t.Context(), s.bucket, data), s.bucket.Delete(t.Context(), oldest)))
+	if err := verify(t, s.bucket); !errors.Is(err, fs.ErrNotExist) {
+		t.Error(err)
+	}
+	must(t, s.bucket.Delete(t.Context(), data)) // as a prune of 0.4 does
+	must(t, verify(t, s.bucket))
+}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"filippo.io/age"
@@ -69,6 +70,14 @@ func TestOnlyOneKindOfWriterClaimsAPlace(t *testing.T) {
 			}
 			if (errs[0] == nil) == (errs[1] == nil) {
 				t.Error(between, errs)
+			}
+			winner := slices.Index(errs[:], nil)
+			b, err := Encrypting(place, kinds[winner])
+			must(t, errors.Join(err, WriteManifest(t.Context(), b, &Manifest{Cluster: "c", Timestamp: 1, Spans: []*Span{{Timestamp: 1}}})))
+			claim(place, 0)
+			claim(place, 1)
+			if errs[winner] != nil || errs[1-winner] == nil {
+				t.Error("once it has a file:", between, errs)
 			}
 		}
 	}

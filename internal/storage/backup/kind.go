@@ -3,6 +3,7 @@ package backup
 // A place is encrypted, or is not, from its first file on. So nothing in an encrypted one is ever in clear text (R86).
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,25 +37,20 @@ func CheckKind(ctx context.Context, b Bucket) error {
 	return ErrClear
 }
 
-// ClaimKind is CheckKind for a writer that is about to begin. It leaves its own mark before it looks for the other, so of two that race, one sees the other.
+// ClaimKind is CheckKind for a writer that is about to begin. It looks again once it has left its mark, so of two that race, one sees the other.
 func ClaimKind(ctx context.Context, b Bucket) error {
-	own, other, refusal := clearFile, EncryptedFile, ErrEncrypted
+	mark := clearFile
 	if b.Keys().Encrypts() {
-		own, other, refusal = other, own, ErrClear
+		mark = EncryptedFile
 	}
 	if err := CheckKind(ctx, b); err != nil {
 		return err
-	}
-	marked, err := hasMark(ctx, b, own)
-	if err == nil && !marked {
-		err = WriteMark(ctx, b, own)
-	}
-	if err != nil {
+	} else if marked, err := hasMark(ctx, b, mark); marked || err != nil {
 		return err
-	} else if raced, err := hasMark(ctx, b, other); !raced {
+	} else if err := WriteMark(ctx, b, mark); err != nil {
 		return err
 	}
-	return refusal
+	return CheckKind(ctx, b)
 }
 
 func hasMark(ctx context.Context, b Bucket, file string) (bool, error) {
@@ -78,10 +74,11 @@ func Encrypted(ctx context.Context, b Bucket) (bool, error) {
 }
 
 func kindOf(ctx context.Context, b Bucket) (encrypted, known bool, _ error) {
-	for _, mark := range []string{EncryptedFile, clearFile} {
-		if marked, err := hasMark(ctx, b, mark); marked || err != nil {
-			return marked && mark == EncryptedFile, marked, err
-		}
+	// A writer that has lost a race leaves its mark too. The files then tell, as they do if there is no mark.
+	markedClear, errClear := hasMark(ctx, b, clearFile)
+	markedEncrypted, err := hasMark(ctx, b, EncryptedFile)
+	if err := cmp.Or(errClear, err); err != nil || markedClear != markedEncrypted {
+		return markedEncrypted, true, err
 	}
 	for _, prefix := range []string{manifestPrefix, dataPrefix, salvageName + "-", "archive-"} {
 		files, err := b.First(ctx, prefix, prefix+"~", samples)
@@ -96,6 +93,9 @@ func kindOf(ctx context.Context, b Bucket) (encrypted, known bool, _ error) {
 			}
 			known = true // and only the mark could say that it is encrypted
 		}
+	}
+	if markedClear {
+		return false, false, fmt.Errorf("two writers began there at once, of which one encrypts, %w or delete the file %q or %q", ErrTaken, clearFile, EncryptedFile)
 	}
 	return false, known, nil
 }

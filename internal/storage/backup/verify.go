@@ -103,7 +103,7 @@ func checkHistory(ctx context.Context, b Bucket) error {
 		}
 	}
 	v, err := h.judge(ctx, b)
-	return cmp.Or(err, v.before(h.Latest()), h.firstLost())
+	return cmp.Or(err, v.before(h.Latest()), h.firstLost(ctx, b))
 }
 
 // An Auditor finds the files that a job's backups have lost. It reads each manifest once, and one byte of each data file.

@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/seamkv/seam/api/seampb"
 )
 
 // MaxMount is the length of the longest Mount, since a cluster records them.
@@ -26,9 +30,6 @@ func Mount(name string) string {
 	return mount
 }
 
-// MountPoint returns the folder at which a Mount was mounted.
-func MountPoint(mount string) string { return mount[:max(strings.LastIndex(mount, typeMark), 0)] }
-
 // resolve follows the links of as much of a path as exists.
 func resolve(name string) (existing, rest string) {
 	for {
@@ -40,19 +41,28 @@ func resolve(name string) (existing, rest string) {
 	}
 }
 
-// LostMount returns the one among some earlier mounts on which a folder would lie, if that is no longer mounted.
-// The root's is never lost, and differs from one machine to the next.
-func LostMount(name string, earlier []string) string {
-	now := Mount(name)
-	if now == "" {
-		return ""
+// Used describes a folder for the cluster's record.
+func Used(name, mount string, archive bool) *seampb.UsedFolder {
+	used := &seampb.UsedFolder{Parent: xxhash.Sum64String(filepath.Dir(name)), Mount: mount}
+	if archive {
+		used.Archive = xxhash.Sum64String(name)
 	}
-	path, lost := filepath.Join(resolve(name))+"/", ""
-	for _, mount := range earlier {
-		point := MountPoint(mount)
-		if len(point) > 1 && strings.HasPrefix(path, point+"/") && len(point) >= len(MountPoint(now)) && mount != now {
-			lost = mount
+	return used
+}
+
+// LostMount returns the mount of an earlier folder on which a new one would lie, if that is no longer mounted.
+// The newest that says anything decides, so they must come first. The root's mount is never lost, and differs from one machine to the next.
+func LostMount(name string, earlier []*seampb.UsedFolder) string {
+	now, path := Used(name, Mount(name), false), filepath.Join(resolve(name))+"/"
+	for _, used := range earlier {
+		switch point := mountPoint(used.Mount); {
+		case now.Mount == "", used.Mount == now.Mount && used.Parent == now.Parent:
+			return ""
+		case used.Mount != now.Mount && len(point) > 1 && len(point) >= len(mountPoint(now.Mount)) && strings.HasPrefix(path, point+"/"):
+			return used.Mount
 		}
 	}
-	return lost
+	return ""
 }
+
+func mountPoint(mount string) string { return mount[:max(strings.LastIndex(mount, typeMark), 0)] }
