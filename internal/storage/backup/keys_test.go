@@ -74,6 +74,12 @@ func TestOnlyOneKindOfWriterClaimsAPlace(t *testing.T) {
 			winner := slices.Index(errs[:], nil)
 			b, err := Encrypting(place, kinds[winner])
 			must(t, errors.Join(err, WriteManifest(t.Context(), b, &Manifest{Cluster: "c", Timestamp: 1, Spans: []*Span{{Timestamp: 1}}})))
+			if between && kinds[winner] == nil {
+				if claim(place, winner); !errors.Is(errs[winner], ErrTaken) {
+					t.Error("clear text goes beside the mark of encryption:", errs)
+				}
+				must(t, place.Delete(t.Context(), EncryptedFile))
+			}
 			claim(place, 0)
 			claim(place, 1)
 			if errs[winner] != nil || errs[1-winner] == nil {

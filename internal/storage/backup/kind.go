@@ -69,6 +69,9 @@ const samples = 8
 
 // Encrypted reports whether a place is.
 func Encrypted(ctx context.Context, b Bucket) (bool, error) {
+	if marked, err := hasMark(ctx, b, EncryptedFile); marked || err != nil {
+		return marked, err
+	}
 	encrypted, _, err := kindOf(ctx, b)
 	return encrypted, err
 }
@@ -80,6 +83,14 @@ func kindOf(ctx context.Context, b Bucket) (encrypted, known bool, _ error) {
 	if err := cmp.Or(errClear, err); err != nil || markedClear != markedEncrypted {
 		return markedEncrypted, true, err
 	}
+	encrypted, known, err = kindOfFiles(ctx, b)
+	if err == nil && markedEncrypted && !encrypted { // they may have been copied there, so clear text needs the operator's word
+		err = fmt.Errorf("it is marked both as encrypted and as not, %w or delete the wrong one of the files %q and %q", ErrTaken, EncryptedFile, clearFile)
+	}
+	return encrypted, known, err
+}
+
+func kindOfFiles(ctx context.Context, b Bucket) (encrypted, known bool, _ error) {
 	for _, prefix := range []string{manifestPrefix, dataPrefix, salvageName + "-", "archive-"} {
 		files, err := b.First(ctx, prefix, prefix+"~", samples)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -93,9 +104,6 @@ func kindOf(ctx context.Context, b Bucket) (encrypted, known bool, _ error) {
 			}
 			known = true // and only the mark could say that it is encrypted
 		}
-	}
-	if markedClear {
-		return false, false, fmt.Errorf("two writers began there at once, of which one encrypts, %w or delete the file %q or %q", ErrTaken, clearFile, EncryptedFile)
 	}
 	return false, known, nil
 }
