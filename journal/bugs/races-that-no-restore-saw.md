@@ -10,3 +10,5 @@ If both had written full backups and the later had decayed, the restore advised 
 **The fix.** [Receipts, and one rule for every reader](../decisions/one-history-by-names.md).
 
 **The tests** are `TestEveryRaceShowsWhateverCannotBeRead`, `TestNoRaceOfAnEarlierReleasePassesInSilence` and `TestEveryReaderRefusesARaceThatEndsInAPartialManifest`.
+
+**What is left** is `race-before-receipts`, in places that have none. A copy's partial manifests before the other's full backup look just like those of a job that gave them up, since they name no author. The expected failure is `TestRaceWithoutReceiptsIsRefused`.
