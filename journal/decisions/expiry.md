@@ -61,4 +61,5 @@ A timestamp would not do for the ID, since a mark from before the drop can have 
 The simulator keeps the marks with the store's own code and holds each verdict to the true time, but does not run the sweeper's transaction. The scenario `expiry` does, on real nodes. `TestOneWrongClockDelaysNoExpiry` bounds the other side, in simulated time: beside a clock that is a month off either way, every node calls a key of two minutes due within 10.1 s more.
 At full size it restarts all three twelve times, with a life of 10 s and one clock a year off. In one run 3,684 keys expired while no node had been up that long, and the youngest was 15 s old.
 Once expiries had IDs it passed again at 4571126a (seed 546678167), with 2,848 keys of which the youngest was 17 s old. A first run of that seed was cut off by a time limit from outside, before its checks.
+The manual long said that a wrong clock could hasten an expiry on a single machine. That was true only before the marks: `TestClockOfTheOnlyMachineHastensNoExpiry` sets its clock ahead while it runs and while it is off.
 With the marks left out of the sweeper's test, it failed: a key went within 5.4 s of its put. That run had a second writer, which was not needed and is gone.

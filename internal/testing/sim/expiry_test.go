@@ -89,3 +89,26 @@ func TestOneWrongClockDelaysNoExpiry(t *testing.T) {
 		}
 	}
 }
+
+// The only machine has no other to outvote its clock, whether that is set while it runs or while it is off.
+func TestClockOfTheOnlyMachineHastensNoExpiry(t *testing.T) {
+	t.Parallel()
+	const life, month = 40 * time.Second, 720 * time.Hour
+	for seed, skew := range []time.Duration{life, month, life, month} {
+		c := New(Config{Seed: uint64(seed + 1), Nodes: 1, Workers: 1, Zones: 1, Settings: settings.Default(), Keys: []string{"a"}, Expiry: true})
+		c.ages = ageWatch{storm: new(workload), puts: map[string][]*stamped{}, verdicts: map[string][]verdict{}}
+		c.RunFor(5 * time.Second)
+		c.setExpiry(keys.Span{}, life)
+		c.require(mutate("a", &seampb.Mutation{Kind: seampb.Mutation_PUT}))
+		c.RunFor(life / 4)
+		only := c.Nodes[0]
+		if only.Skew = skew; seed >= 2 {
+			only.Crash(PowerLoss)
+			only.Start()
+		}
+		c.RunFor(life + life/4)
+		if due := c.Close().Stores[versionsDue]; c.Err() != nil || due != 1 {
+			t.Errorf("case %d: %d versions were due: %v", seed, due, c.Err())
+		}
+	}
+}
