@@ -289,7 +289,7 @@ func (s *session) stopOld(ctx context.Context, place, cluster string, o restoreO
 	} else if err := s.admin.MarkReplaced(ctx, place, cluster); err != nil {
 		return fmt.Errorf("this cluster is open, but the old one has not been told: %w; stop its nodes, or create an empty file %q in %s", err, backup.ReplacedMark(cluster), place)
 	}
-	fmt.Fprintf(s.err, "The old cluster refuses applications once its backup has seen the mark in %s. Nothing here shows that it has, and release 0.4 ignores the mark.\n", place)
+	fmt.Fprintf(s.err, "The old cluster refuses applications once its backup has seen the mark in %s. Nothing here shows that it has: one that does not follow looks only at its next run, and release 0.4 never does.\n", place)
 	return nil
 }
 

@@ -142,9 +142,12 @@ func (s *restoreService) with(ctx context.Context, req *restore.Request, fn func
 	if err == nil {
 		err = fn(l, keys.Span{Start: req.Start, End: req.End})
 	}
+	_, lost := errors.AsType[*backup.Break](err)
 	switch {
 	case err == nil:
 		return nil
+	case lost && req.Survey: // which no other node's old copy of the place may hide
+		return status.Errorf(codes.DataLoss, "cannot restore from %s: %v", req.From, err)
 	case client.IsRetryable(err), errors.Is(err, client.ErrUnknownOutcome), errors.Is(err, client.ErrClosed), errors.Is(err, backup.ErrAway),
 		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return status.Error(codes.Unavailable, err.Error())
@@ -158,9 +161,9 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 		d.Authorities = s.n.certs.Authorities()
 	}
 	return d, s.with(ctx, req, func(l foundImage, _ keys.Span) error {
-		if l.Image == nil { // nothing is new to a standby
+		if l.Image == nil || req.Backup != 0 { // nothing is new to a standby, or another node has given the outline
 			d.Reached, d.Fork, d.Doubts = l.Latest, int64(l.Fork), l.Doubts
-		} else if req.Backup == 0 {
+		} else {
 			d.Manifest, d.Reached, d.Base, d.Whole = l.Outline(), l.Latest, l.Base(), l.Whole
 			records, redo, exact := l.System()
 			if d.Inexact = !exact; len(redo) > 0 {

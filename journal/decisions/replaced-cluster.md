@@ -20,8 +20,9 @@ Only the last was built.
 
 The job's owner looks every two seconds, apart from its rounds, and every node hears within a second more and saves that. A place that cannot be read changes nothing either way.
 The mark names the cluster, so a place that is used again stops no other. It is written after the opening, so the old cluster is never stopped for one that does not serve.
+The first build also kept a system record for the stores to save. A tester went back to 0.4, which left that record behind its job, and the cluster then refused with no mark. Now only the jobs decide (`TestOnlyTheJobsSayThatAClusterIsReplaced`).
 Backups, feeds and an operator's reads go on, since the last writes exist nowhere else.
 
 ## What is left
 
-The old cluster serves for about three seconds after it reaches the place, and for good if it never does, if its backup is stopped, or if the flag is left out. `TestOldClusterThatMissesItsMarkTakesNoWrite` shows that. `TestOldClusterStopsOnlyOnRequest` holds the rest.
+The old cluster serves for about three seconds after it reaches the place, and for good if it never does, if its backup is stopped or paused, or if the flag is left out. `TestOldClusterThatMissesItsMarkTakesNoWrite` shows that. `TestOldClusterStopsOnlyOnRequest` holds the rest.

@@ -72,7 +72,7 @@ func (s *Store) SystemPoll() *seampb.SystemOp {
 	if c.GCLimit() < c.Horizon || horizon < c.Horizon+int64(min(keep/20, longestHorizonStep)) || !s.env.System.HorizonWanted.Load() {
 		horizon = 0
 	}
-	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AgesKey, system.CompactedKey, system.RestoredKey, system.StandbyKey, system.ReplacedKey}}
+	return &seampb.SystemOp{Update: c.Upkeep(horizon, s.env.Peers.Expired), Prefixes: []string{system.SettingsKey, system.PoliciesKey, system.PinsKey, system.BackupsKey, system.AgesKey, system.CompactedKey, system.RestoredKey, system.StandbyKey}}
 }
 
 // AdoptSystem takes the answer to the last SystemPoll, which was sent at a time of the cluster's clock.
@@ -82,6 +82,8 @@ func (s *Store) AdoptSystem(records system.Records, askedAt int64) error {
 	if err != nil {
 		return err
 	}
+	records = c.ToSave()
+	c.Records = records
 	c.AskedAt, c.FreshUntil = askedAt, askedAt+int64(system.FreshFor(s.Nodes()))
 	old, inForce := s.System(), s.ownSettings.Over(c.Settings)
 	c.AskedAfter, c.Replicas = time.Duration(s.env.System.PollBegan.Load()), int(inForce.Replicas)

@@ -155,5 +155,5 @@ func (c *Copy) withoutBackup(to string) ([]*seampb.BackupJob, []*seampb.Pin) {
 func (c *Copy) withBackups(jobs []*seampb.BackupJob, pins []*seampb.Pin) []*seampb.SystemUpdate_Put {
 	slices.SortFunc(jobs, func(a, b *seampb.BackupJob) int { return cmp.Compare(a.To, b.To) })
 	slices.SortStableFunc(pins, func(a, b *seampb.Pin) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-	return []*seampb.SystemUpdate_Put{c.Records.Replace(BackupsKey, wire.Encode(&seampb.BackupJobs{Jobs: jobs})), c.withPins(pins, c.Horizon), noteReplaced(jobs)}
+	return []*seampb.SystemUpdate_Put{c.Records.Replace(BackupsKey, wire.Encode(&seampb.BackupJobs{Jobs: jobs})), c.withPins(pins, c.Horizon)}
 }

@@ -3,6 +3,7 @@ package system
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -80,7 +81,8 @@ func Decode(r Records) (*Copy, error) {
 	compacted, _ := binary.Varint(r.Get(CompactedKey))
 	c := &Copy{
 		Records: r, Settings: settings.Assignments, Policies: policies.Policies, Pins: pins.Pins, Cursors: pins.Cursors, CursorLog: pins.CursorLog, Horizon: pins.Horizon, Backups: backups.Jobs,
-		Ages: &ages, Compacted: compacted, Restored: r.Get(RestoredKey) != nil, Replaced: r.Get(ReplacedKey) != nil,
+		Ages: &ages, Compacted: compacted, Restored: r.Get(RestoredKey) != nil,
+		Replaced: r.Get(ReplacedKey) != nil || slices.ContainsFunc(backups.Jobs, (*seampb.BackupJob).GetReplaced),
 	}
 	c.Lacking = c.lacking()
 	if record := r.Get(StandbyKey); record != nil {

@@ -9,18 +9,17 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 )
 
-// ReplacedKey exists while some job has found that mark. Every node polls for it, and saves it.
+// ReplacedKey is only in what a store saves, so that it refuses from its start. Once it has polled, the jobs decide.
 const ReplacedKey = "replaced"
 
 const whyReplaced = "another cluster has replaced this one: use that one's endpoints"
 
-// noteReplaced returns the put that goes with a change of the jobs.
-func noteReplaced(jobs []*seampb.BackupJob) *seampb.SystemUpdate_Put {
-	put := &seampb.SystemUpdate_Put{Key: ReplacedKey}
-	if slices.ContainsFunc(jobs, (*seampb.BackupJob).GetReplaced) {
-		put.Value = []byte{1}
+// ToSave returns a poll's records, with ReplacedKey if some job has found that mark.
+func (c *Copy) ToSave() Records {
+	if !c.Replaced {
+		return c.Records
 	}
-	return put
+	return append(slices.Clip(c.Records), &seampb.SystemRecord{Key: ReplacedKey, Value: []byte{1}})
 }
 
 // Refuses returns the refusal of a request that would change a replaced cluster's keys, or show them to an application.

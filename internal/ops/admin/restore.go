@@ -87,28 +87,51 @@ func (c *Client) newLoaders(ctx context.Context, cluster string, run uint64, fro
 
 // FindLoaders outlines what a place holds for a time, or for its latest if that is 0. Every node that answers must see the same.
 func (c *Client) FindLoaders(ctx context.Context, from string, at int64, identities ...string) (*Loaders, error) {
+	l, furthest, err := c.findLoaders(ctx, from, at, identities, "")
+	if err == nil && at == 0 && furthest != "" { // the place has grown meanwhile, or the first node sees an old copy of it
+		l, _, err = c.findLoaders(ctx, from, at, identities, furthest)
+	}
+	return l, err
+}
+
+// findLoaders takes the outline from a node, or from any. It also returns the one that sees the latest time, if that is later.
+func (c *Client) findLoaders(ctx context.Context, from string, at int64, identities []string, first string) (_ *Loaders, furthest string, _ error) {
 	l, live, err := c.newLoaders(ctx, "", rand.Uint64(), from, identities)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	l.at = at
-	d, err := onSomeNode(ctx, l, restore.RestoreClient.Describe, keys.Span{})
+	var d *restore.Description
+	if first == "" {
+		d, err = onSomeNode(ctx, l, restore.RestoreClient.Describe, keys.Span{})
+	} else {
+		d, err = onNode(ctx, l, first, restore.RestoreClient.Describe, keys.Span{})
+	}
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	l.Manifest, l.at, l.backup, l.Authorities = d.Manifest, d.Manifest.Timestamp, d.Manifest.ID(), d.Authorities
 	l.Reached, l.Fork, l.Lead, l.Inexact = d.Reached, d.Fork, time.Duration(d.Lead), d.Inexact
 	l.base, l.Doubts = d.Base, d.Doubts
 	var g errgroup.Group
-	for _, addr := range live {
-		g.Go(func() error {
-			if _, err := onNode(ctx, l, addr, restore.RestoreClient.Describe, keys.Span{}); !MayPass(err) {
-				return err
+	views := make([]*restore.Description, len(live))
+	for i, addr := range live {
+		g.Go(func() (err error) {
+			views[i], err = onNode(ctx, l, addr, restore.RestoreClient.Describe, keys.Span{})
+			if MayPass(err) {
+				return nil
 			}
-			return nil
+			return err
 		})
 	}
-	return l, g.Wait()
+	err = g.Wait()
+	for i, view := range views {
+		l.Fork = cmp.Or(l.Fork, int64(backup.Fork(view.GetFork()).Before(l.at)))
+		if view.GetReached() > l.Reached {
+			l.Reached, furthest = view.Reached, live[i]
+		}
+	}
+	return l, furthest, err
 }
 
 // Parallel is how much work keeps all the nodes busy.

@@ -39,6 +39,9 @@ type Standby struct {
 	// retire ends the wait for those of them that have failed.
 	retire          func()
 	foundAt, heldAt time.Time
+	// fork is what the last survey of a follower has found.
+	fork       backup.Fork
+	surveyedAt time.Time
 }
 
 // Standby works until ctx ends.
@@ -96,7 +99,23 @@ func (s *Standby) Next(ctx context.Context, record *seampb.Standby, w restore.Wa
 		s.heldAt = time.Now()
 		s.Unheld(s.client.Hold(ctx, l.hold()))
 	}
-	return restore.Round{Outline: d.Manifest, Reach: backup.Reach{Latest: d.Reached, Lead: time.Duration(d.Lead), Fork: backup.Fork(d.Fork)}, Whole: d.Whole, Load: l.Load}, nil
+	fork := backup.Fork(d.Fork)
+	if fork == 0 {
+		fork = s.earlierFork(ctx, record)
+	}
+	return restore.Round{Outline: d.Manifest, Reach: backup.Reach{Latest: d.Reached, Lead: time.Duration(d.Lead), Fork: fork}, Whole: d.Whole, Load: l.Load}, nil
+}
+
+// earlierFork looks now and then for a copy's manifest that ends before the standby's time, which no round sees.
+// So the standby stops soon after one has landed, while an opening would still find it.
+func (s *Standby) earlierFork(ctx context.Context, record *seampb.Standby) backup.Fork {
+	if since := time.Since(s.surveyedAt); since >= renewEvery || s.fork != 0 && since >= surveyPatience {
+		s.surveyedAt = time.Now()
+		if reach, err := s.Survey(ctx, record); err == nil { // the rounds report a place that fails
+			s.fork = reach.Fork
+		}
+	}
+	return s.fork
 }
 
 // Survey returns the latest time that any node sees in the place, and the place's fork. One node may see an old copy of it, or none.
@@ -120,9 +139,12 @@ func (s *Standby) Survey(ctx context.Context, record *seampb.Standby) (reach bac
 			answers <- answer{d, err}
 		}()
 	}
-	var failure error
+	var failure, lost error
 	for range asked {
 		a := <-answers
+		if Code(a.err) == codes.DataLoss {
+			lost = a.err
+		}
 		if a.err != nil {
 			failure = cmp.Or(failure, a.err)
 			continue
@@ -134,7 +156,9 @@ func (s *Standby) Survey(ctx context.Context, record *seampb.Standby) (reach bac
 		}
 		reach.Fork = cmp.Or(reach.Fork, backup.Fork(a.Fork))
 	}
-	if reach.Latest == 0 {
+	if lost != nil && reach.Latest <= record.Through {
+		return backup.Reach{}, lost
+	} else if reach.Latest == 0 {
 		return reach, cmp.Or(failure, error(&Error{"the cluster", codes.Unavailable, "no node answers"}))
 	}
 	return reach, nil

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
@@ -12,8 +13,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/restore"
+	"github.com/seamkv/seam/internal/storage/backup"
 )
 
 func TestANodeThatHasFailedMissesAllItsTurns(t *testing.T) {
@@ -57,15 +60,7 @@ func TestWorkThatOneNodesFilesFailGoesToAnother(t *testing.T) {
 		l := &Loaders{client: New(nil, nil)}
 		t.Cleanup(func() { l.client.Close() })
 		for _, n := range nodes {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				t.Fatal(err)
-			}
-			server := grpc.NewServer()
-			restore.RegisterRestoreServer(server, n)
-			go server.Serve(listener)
-			t.Cleanup(server.Stop)
-			l.Addresses = append(l.Addresses, listener.Addr().String())
+			l.Addresses = append(l.Addresses, serveRestore(t, n, new(seampb.StatusResponse)))
 		}
 		l.turns = newTurns(t.Context(), l.Addresses, func(string) bool { return false })
 		return l
@@ -82,5 +77,57 @@ func TestWorkThatOneNodesFilesFailGoesToAnother(t *testing.T) {
 	}
 	if err := loadersOf(new(loadingNode), new(loadingNode)).Load(t.Context(), keys.Span{}); Code(err) != codes.FailedPrecondition {
 		t.Error("with no mount anywhere, it got", err)
+	}
+}
+
+type statusNode struct {
+	seampb.UnimplementedAdminServer
+	status *seampb.StatusResponse
+}
+
+func (n statusNode) Status(context.Context, *seampb.StatusRequest) (*seampb.StatusResponse, error) {
+	return n.status, nil
+}
+
+// serveRestore returns the node's address.
+func serveRestore(t *testing.T, n restore.RestoreServer, status *seampb.StatusResponse) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	restore.RegisterRestoreServer(server, n)
+	seampb.RegisterAdminServer(server, statusNode{status: status})
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+// A viewingNode sees the place as it was at some time.
+type viewingNode struct {
+	restore.UnimplementedRestoreServer
+	latest int64
+}
+
+func (n viewingNode) Describe(_ context.Context, req *restore.Request) (*restore.Description, error) {
+	if req.At > n.latest {
+		return nil, status.Error(codes.FailedPrecondition, "every node must see the same files")
+	}
+	return &restore.Description{Manifest: &backup.Manifest{Timestamp: cmp.Or(req.At, n.latest)}, Reached: n.latest}, nil
+}
+
+func TestRestoreTakesTheLatestTimeThatAnyNodeSees(t *testing.T) {
+	cluster := &seampb.StatusResponse{Cluster: "new"}
+	for _, latest := range []int64{10, 20} {
+		addr := serveRestore(t, viewingNode{latest: latest}, cluster)
+		cluster.Nodes = append(cluster.Nodes, &seampb.NodeStatus{Addr: addr, State: seampb.NodeStatus_LIVE})
+	}
+	c := New([]string{cluster.Nodes[0].Addr}, nil)
+	defer c.Close()
+	if l, err := c.FindLoaders(t.Context(), "/place", 0); Code(err) != codes.FailedPrecondition {
+		t.Errorf("the latest time is %d, %v", l.Manifest.GetTimestamp(), err)
+	}
+	if _, err := c.FindLoaders(t.Context(), "/place", 10); err != nil {
+		t.Error("a time that both have gives", err)
 	}
 }

@@ -76,8 +76,8 @@ func Survey(ctx context.Context, b Bucket, since int64) (Reach, error) {
 		return Reach{}, cmp.Or(err, errDeletedMeanwhile)
 	}
 	r, err := h.reach(ctx, b)
-	if last := h[len(h)-1]; last.inPart() {
-		r.ahead = last.Timestamp
+	if err == nil {
+		err = r.lookPast(ctx, b, h)
 	}
 	r.Doubts = append(r.Doubts, r.LeftOut(since)...)
 	return r, err

@@ -63,3 +63,16 @@ func TestSurveyOfAPlaceCountsPartialManifests(t *testing.T) {
 		t.Errorf("got %+v, %v", r, err)
 	}
 }
+
+// A cluster before version 5 writes no receipt that would show the loss.
+func TestSurveyOfAPlaceWarnsOfDataWithNoManifest(t *testing.T) {
+	ctx, b := t.Context(), InMemory()
+	if err := errors.Join(
+		WriteManifest(ctx, b, &Manifest{Cluster: "c", Timestamp: 10, Spans: []*Span{{Timestamp: 10}}}), WriteMark(ctx, b, Name{10, 20}.DataPrefix()+"0"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Survey(ctx, b, 10); err != nil || len(r.Doubts) != 1 {
+		t.Errorf("got %+v, %v", r, err)
+	}
+}

@@ -47,12 +47,18 @@ func ReadReach(ctx context.Context, b Bucket, at int64) (r Reach, _ error) {
 	if err != nil || at != 0 && at < h.latestWhole() {
 		return r, err
 	}
+	err = r.lookPast(ctx, b, h)
+	return r, err
+}
+
+// lookPast notes what a place has after its newest whole manifest.
+func (r *Reach) lookPast(ctx context.Context, b Bucket, h History) error {
 	if last := h[len(h)-1]; last.inPart() {
 		r.ahead = last.Timestamp
 	}
 	strays, err := h.strayData(ctx, b)
 	r.Doubts = append(r.Doubts, strays...)
-	return r, err
+	return err
 }
 
 // reach takes a history that ends with the place's newest entry, and has a whole manifest.
