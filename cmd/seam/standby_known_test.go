@@ -17,7 +17,7 @@ func TestOldClusterThatMissesItsMarkTakesNoWrite(t *testing.T) {
 	dir := t.TempDir()
 	_, old := startCluster(t, local.Config{Nodes: 1})
 	next := standBy(t, dir, old.backup(dir).Timestamp, func(shell) {})
-	next.ok("open", "--stop-old-cluster")
+	next.warns("mark", "open", "--stop-old-cluster")
 	if _, _, code := old.run("put", "lost", "1"); code == 0 {
 		t.Error("the old cluster has acknowledged a write that the new one lacks")
 	}

@@ -131,3 +131,41 @@ func TestRestoreTakesTheLatestTimeThatAnyNodeSees(t *testing.T) {
 		t.Error("a time that both have gives", err)
 	}
 }
+
+// A surveyingNode has nothing new for a round, and gives a survey its answer.
+type surveyingNode struct {
+	restore.UnimplementedRestoreServer
+	fork int64
+	err  error
+}
+
+func (n surveyingNode) Describe(_ context.Context, req *restore.Request) (*restore.Description, error) {
+	if !req.Survey {
+		return &restore.Description{Reached: req.Since}, nil
+	}
+	return &restore.Description{Reached: req.Since, Fork: n.fork}, n.err
+}
+
+func TestStandbyHeedsWhatAnyNodesSurveyFinds(t *testing.T) {
+	beside := func(n surveyingNode) *Standby {
+		cluster := &seampb.StatusResponse{Cluster: "new"}
+		for _, n := range []surveyingNode{{}, n} {
+			addr := serveRestore(t, n, cluster)
+			cluster.Nodes = append(cluster.Nodes, &seampb.NodeStatus{Addr: addr, State: seampb.NodeStatus_LIVE})
+		}
+		c := New([]string{cluster.Nodes[0].Addr}, nil)
+		t.Cleanup(func() { c.Close() })
+		s, err := c.Standby(t.Context(), "/place", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	record := &seampb.Standby{Through: 20}
+	if _, err := beside(surveyingNode{err: status.Error(codes.DataLoss, "a manifest is missing")}).Survey(t.Context(), record); Code(err) != codes.DataLoss {
+		t.Error("beside a loss, the survey got", err)
+	}
+	if round, err := beside(surveyingNode{fork: 10}).Next(t.Context(), record, restore.Want{Since: 20}); err != nil || round.Fork != 10 {
+		t.Errorf("beside an earlier fork, the round is %+v, %v", round, err)
+	}
+}
