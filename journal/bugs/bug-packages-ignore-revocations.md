@@ -11,3 +11,6 @@ The tests are `test_a_revoked_node_is_not_trusted` and its twin in TypeScript.
 
 A test of this fix found that Python then reached no node if `ca.crt` was not a root, since `ssl` wants one unless it is told otherwise. TypeScript had always wanted one.
 Both now take any authority there, which `TestAuthorityNeedNotBeARoot` shows.
+
+Another found three ways in which Python's vetting never ended well: at a name whose first address was dead, over a link too long for its calls, and behind a balancer that gave the channel the other nodes.
+It now tries a name's addresses side by side, gets longer after each timeout, and shakes hands until a certificate comes again. That makes two more handshakes, and not one.

@@ -14,6 +14,8 @@ from ._errors import invalid
 
 # The files are read again after so many seconds.
 READING_LASTS = 1.0
+# A name's next address is tried after so many seconds.
+NEXT_ADDRESS_AFTER = 0.1
 PEM = re.compile(r"-----BEGIN CERTIFICATE-----([^-]*)-----END CERTIFICATE-----")
 
 
@@ -60,7 +62,7 @@ class Certificates:
     async def vet(self, address: str) -> bytes:
         """Returns the certificate of the node at an address, unless it is revoked. gRPC has no way to judge one."""
         host, _, port = address.rpartition(":")
-        _, writer = await asyncio.open_connection(host.strip("[]"), int(port), ssl=self._context)
+        _, writer = await asyncio.open_connection(host.strip("[]"), int(port), ssl=self._context, happy_eyeballs_delay=NEXT_ADDRESS_AFTER)
         try:
             chain = [each.public_bytes() for each in writer.get_extra_info("ssl_object")._sslobj.get_verified_chain()]
         finally:

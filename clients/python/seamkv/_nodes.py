@@ -26,6 +26,8 @@ from ._results import total_of
 SHUN = 3.0
 # A connection has this long to answer before it is replaced, and each that fails to has twice the time of the last.
 LEAST_GRACE, MOST_GRACE = 0.4, 6.4
+# The most handshakes with which one address is vetted.
+MOST_MEETINGS = 16
 
 CHANNEL_OPTIONS = [
     ("grpc.enable_retries", 0),
@@ -133,13 +135,32 @@ class Node:
 
     async def _vet(self, certificates: Certificates, limit: float) -> Failure | None:
         """Opens a channel that trusts only vetted certificates, in place of their authority."""
+        seen: set[bytes] = set()
+        problem: Exception | None = None
         try:
-            certificate = await asyncio.wait_for(certificates.vet(self.address), limit)
-        except (OSError, asyncio.TimeoutError) as error:
-            return Failure("UNAVAILABLE", f"{self.address}: {error!r}")
-        self._vetted.add(certificate)
+            await asyncio.wait_for(self._meet(certificates, seen), limit)
+        except asyncio.TimeoutError as error:
+            problem, self._grace = error, min(2 * self._grace, MOST_GRACE)
+        except OSError as error:
+            problem = error
+        if not seen:
+            return Failure("UNAVAILABLE", f"{self.address}: {problem!r}")
+        self._vetted |= seen
         self._open_secure(b"".join(self._vetted), *certificates.files[1:])
         return None
+
+    async def _meet(self, certificates: Certificates, seen: set[bytes]) -> None:
+        """Goes on until a certificate comes again, since a load balancer may give the channel any of its nodes."""
+        for _ in range(MOST_MEETINGS):
+            try:
+                certificate = await certificates.vet(self.address)
+            except OSError:
+                if not seen:
+                    raise
+                continue
+            if certificate in seen:
+                return
+            seen.add(certificate)
 
     def _open_secure(self, *files: bytes) -> Connection:
         return self._open(grpc.secure_channel(self.address, grpc.ssl_channel_credentials(*files), CHANNEL_OPTIONS))

@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import itertools
 import pickle
 import threading
 import time
@@ -12,13 +13,14 @@ from decimal import Decimal
 from enum import Enum
 from functools import partial
 from types import SimpleNamespace
+from unittest import mock
 
 import grpc
 
 from seamkv import AsyncClient, Client, DeclinedError, Hold, InvalidError, Is, OutcomeUnknownError, Transaction, UnavailableError
 from seamkv import _wire_pb2 as wire
 from seamkv._clock import Clock
-from seamkv._nodes import Failure
+from seamkv._nodes import Failure, Node
 from seamkv._retry import Call
 
 # The nodes' clock, which is years from this machine's.
@@ -220,6 +222,25 @@ class Retries(unittest.TestCase):
         for step, count in ("first:hang", 2), ("first:UNAVAILABLE", 1):
             with Client(Fake(self, step).endpoints[:count], insecure=True, timeout=60) as seam:
                 seam.transfer("a", "b", 1)
+
+    def test_vetting_meets_every_node_of_a_balancer_and_outlasts_short_calls(self) -> None:
+        nodes = itertools.cycle([b"a", None, b"c"])
+
+        async def vet(_: str) -> bytes:
+            await asyncio.sleep(0 if node._grace > 0.4 else 600)
+            if (certificate := next(nodes)) is None:
+                raise OSError("revoked")
+            return certificate
+
+        async def connect() -> None:
+            for _ in range(6000):
+                if not isinstance(await node.connect(0.01), Failure):
+                    return node.close()
+
+        node = Node("127.0.0.1:1", SimpleNamespace(revoked={1}, vet=vet, files=[b"", b"key", b"certificate"]))
+        with mock.patch("grpc.ssl_channel_credentials") as credentials, mock.patch("grpc.secure_channel"):
+            asyncio.run(connect())
+        self.assertEqual(sorted(credentials.call_args.args[0]), list(b"ac"))
 
     def test_a_replaced_connection_finishes_its_calls(self) -> None:
         async def replace() -> None:
