@@ -339,14 +339,16 @@ func (n *newsroom) receive(c *transport.Conn, x *exchange) {
 	}
 }
 
-// Informed reports whether the node has neighbors, and each has passed on all the routes that it knew at some time since the node started.
-func (m *Membership) Informed() bool {
+// Informed reports whether some neighbor, and each that can be dialed, has passed on all the routes that it knew at some time since the node started.
+func (m *Membership) Informed() (informed bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for p := range m.news.neighbors {
-		if !m.news.informedBy[p.store] {
+		if m.news.informedBy[p.store] {
+			informed = true
+		} else if !m.news.undialed[p] {
 			return false
 		}
 	}
-	return len(m.news.neighbors) > 0
+	return informed
 }

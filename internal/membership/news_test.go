@@ -66,3 +66,20 @@ func TestNodesThatEachHaveManyRoutesPoolThem(t *testing.T) {
 	hosts[5].kill()
 	awaitRoutes(hosts[:5], 5*each)
 }
+
+func TestNodeIsInformedWithoutANeighborThatItCannotDial(t *testing.T) {
+	t.Parallel()
+	near, far := place{1, "near"}, place{2, "far"}
+	m := new(Membership)
+	m.news = newNewsroom(m)
+	m.news.neighbors[far], m.news.undialed[far] = func() {}, true
+	if m.Informed() {
+		t.Error("it is informed, though it reaches nobody")
+	}
+	if m.news.neighbors[near] = func() {}; m.Informed() {
+		t.Error("it is informed before the neighbor that it reaches has passed on its routes")
+	}
+	if m.news.informedBy[near.store] = true; !m.Informed() {
+		t.Error("it waits for the neighbor that it cannot dial")
+	}
+}

@@ -21,12 +21,35 @@ func (n *Node) operator(endpoints ...string) *admin.Client {
 		if addr == n.addr {
 			addr = n.ListenAddr()
 		} else if detour := n.detour(addr); detour != nil {
-			if conn, err := detour(ctx); err == nil {
+			if conn, err := outliveDial(ctx, detour); err == nil {
 				return conn, nil
 			}
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	})
+}
+
+// outliveDial returns a connection that lasts until it is closed. gRPC ends a dial's context as soon as it has connected.
+func outliveDial(dialing context.Context, dial client.Dialer) (net.Conn, error) {
+	life, end := context.WithCancel(context.WithoutCancel(dialing))
+	defer context.AfterFunc(dialing, end)()
+	conn, err := dial(life)
+	if err != nil {
+		end()
+		return nil, err
+	}
+	return endingConn{conn, end}, nil
+}
+
+// An endingConn ends a context as it closes.
+type endingConn struct {
+	net.Conn
+	end context.CancelFunc
+}
+
+func (c endingConn) Close() error {
+	c.end()
+	return c.Conn.Close()
 }
 
 // detour lets the node's own client reach a node the way that the store does, if that
@@ -47,7 +70,7 @@ func (n *Node) detour(addr string) client.Dialer {
 	return nil
 }
 
-// tunnel returns a connection that is closed once the link heals. The client then dials again.
+// tunnel returns a connection that is closed once the link heals, or ctx ends. The client then dials again.
 func (in *instance) tunnel(ctx context.Context, via, store uint64) (net.Conn, error) {
 	conn, err := in.links.Load().network.Endpoint.Tunnel(ctx, via, store)
 	if err != nil {

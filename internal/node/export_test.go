@@ -6,6 +6,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/membership"
+	"github.com/seamkv/seam/internal/ops/admin"
 )
 
 // SetAsideUnasked does to a closed node's store what follows once its ranges have spared it as damaged.
@@ -54,3 +55,9 @@ func (n *Node) RemoveOnceAudited(ctx context.Context, req *seampb.RemoveRequest)
 	_, err := n.server.Remove(ctx, req)
 	return err
 }
+
+// Operator returns the client with which the node asks its own questions.
+func (n *Node) Operator(endpoints ...string) *admin.Client { return n.operator(endpoints...) }
+
+// HasDetour reports whether the node reaches another through a third.
+func (n *Node) HasDetour(addr string) bool { return n.detour(addr) != nil }
