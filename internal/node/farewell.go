@@ -25,6 +25,9 @@ import (
 const (
 	// keeperTime is how long a keeper has to answer, which takes it two syncs.
 	keeperTime = 2 * time.Second
+	// silentKeeperTime is for one that is silent beside others that are live. It may just have returned,
+	// but a node may be given only two seconds to stop in.
+	silentKeeperTime = 500 * time.Millisecond
 	// askAgain is the pause between a start's rounds of requests.
 	askAgain = 200 * time.Millisecond
 	// movedPatience is how long a node that has a new address waits for its keepers, which may have new ones too.
@@ -59,15 +62,15 @@ func asKeeper[T any](n *Node, call func(*farewell.Keeper) (*T, error)) (*T, erro
 	return answer, nil
 }
 
-// askEach calls some nodes at once, and returns their answers, with nil for each that gave none.
-func askEach[T any](ctx context.Context, peers *admin.Client, addrs []string, call func(context.Context, farewell.TokensClient) (*T, error)) []*T {
+// askEach calls some nodes at once, and returns their answers, with nil for each that gave none. call is given the node's index.
+func askEach[T any](ctx context.Context, peers *admin.Client, addrs []string, call func(context.Context, int, farewell.TokensClient) (*T, error)) []*T {
 	ctx, cancel := context.WithTimeout(ctx, keeperTime)
 	defer cancel()
 	answers := make([]*T, len(addrs))
 	var wg sync.WaitGroup
 	for i, addr := range addrs {
 		if conn, err := peers.Conn(addr); err == nil {
-			wg.Go(func() { answers[i], _ = call(ctx, farewell.NewTokensClient(conn)) })
+			wg.Go(func() { answers[i], _ = call(ctx, i, farewell.NewTokensClient(conn)) })
 		}
 	}
 	wg.Wait()
@@ -82,6 +85,7 @@ func (in *instance) leaveFarewell(ctx context.Context, fellows []uint64) {
 	req := &farewell.DrawRequest{Store: in.id, Incarnation: in.store.Incarnation()}
 	var drawn []*farewell.Token
 	candidates := farewell.Candidates(view.Cluster, in.id)
+	live := func(store uint64) bool { return isLive(view.Cluster, store) }
 	for some := range slices.Chunk(candidates[:min(len(candidates), 2*farewell.Keepers)], farewell.Keepers) {
 		if farewell.Enough(drawn, view.Cluster, in.id) {
 			break
@@ -91,7 +95,14 @@ func (in *instance) leaveFarewell(ctx context.Context, fellows []uint64) {
 			member, _ := view.Member(id)
 			addrs = append(addrs, member.Facts.GetAddr())
 		}
-		draw := func(ctx context.Context, c farewell.TokensClient) (*farewell.Token, error) { return c.Draw(ctx, req) }
+		draw := func(ctx context.Context, i int, c farewell.TokensClient) (*farewell.Token, error) {
+			if live(some[i]) || !slices.ContainsFunc(candidates, live) {
+				return c.Draw(ctx, req)
+			}
+			ctx, cancel := context.WithTimeout(ctx, silentKeeperTime)
+			defer cancel()
+			return c.Draw(ctx, req)
+		}
 		for i, token := range askEach(ctx, peers, addrs, draw) {
 			if token.GetKeeper() == some[i] {
 				token.Addr, drawn = addrs[i], append(drawn, token)
@@ -172,7 +183,7 @@ func (c *claimant) ask() bool {
 	peers := admin.New(nil, c.n.clientTLS())
 	defer peers.Close()
 	asked := c.claim.Unanswered()
-	take := func(ctx context.Context, to farewell.TokensClient) (*farewell.TakeResponse, error) {
+	take := func(ctx context.Context, _ int, to farewell.TokensClient) (*farewell.TakeResponse, error) {
 		return to.Take(ctx, c.claim.TakeRequest)
 	}
 	for i, answer := range askEach(c.n.ctx, peers, addrsOf(asked), take) {

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/membership/farewell"
@@ -60,6 +63,48 @@ func TestCleanRebootsBesideADeadNodeStopNoRange(t *testing.T) {
 		m.awaitReady()
 		s.awaitAcquainted(all[1:])
 		s.expect("old", all[1:]...)
+	}
+}
+
+// A hungKeeper answers no request for a token, and notes how long each caller would wait.
+type hungKeeper struct {
+	farewell.UnimplementedTokensServer
+	patience chan time.Duration
+}
+
+func (k hungKeeper) Draw(ctx context.Context, _ *farewell.DrawRequest) (*farewell.Token, error) {
+	deadline, _ := ctx.Deadline()
+	k.patience <- time.Until(deadline)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// Kubernetes may leave a node only two seconds to stop in.
+func TestCleanStopHardlyWaitsForASilentPeer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	s.awaitAcquainted(all)
+	s.powerOff(all[0])
+	all[1].awaitNode("the dead node to be silent", func(n *seampb.NodeStatus) bool {
+		return n.Addr == all[0].addr && n.State == seampb.NodeStatus_SILENT
+	})
+	listener, err := net.Listen("tcp", all[0].addr)
+	must(t, err)
+	server, keeper := grpc.NewServer(), hungKeeper{patience: make(chan time.Duration, 1)}
+	farewell.RegisterTokensServer(server, keeper)
+	go server.Serve(listener)
+	defer server.Stop()
+
+	if all[1].shutDown(); !all[1].hasFarewell() {
+		t.Error("it left no farewell")
+	}
+	select {
+	case patience := <-keeper.patience:
+		if patience > time.Second {
+			t.Errorf("it gave the silent peer %v", patience)
+		}
+	default: // it gave up before the request arrived
 	}
 }
 
