@@ -59,9 +59,12 @@ nodes that are drained. Otherwise say why not. It changes nothing. Run it before
 step of a rolling restart. NODE is an address, an ID or a machine's name; the default
 is the one endpoint given.`,
 	}, 0, func(ctx context.Context, s *session, args []string) error {
-		finding, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		node, err := s.findNode(finding, args, admin.Find)
+		find := func() (*seampb.NodeStatus, error) {
+			finding, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			return s.findNode(finding, args, admin.Find)
+		}
+		node, err := find()
 		if err != nil {
 			return err
 		}
@@ -71,6 +74,9 @@ is the one endpoint given.`,
 			}
 			if time.Since(began) >= wait || !sleep.For(ctx, time.Second) {
 				return fmt.Errorf("%s must keep running: %w", node.Addr, err)
+			}
+			if found, err := find(); err == nil { // the endpoint may since have heard of a new store at that address
+				node = found
 			}
 		}
 	})

@@ -2,9 +2,12 @@ package node_test
 
 import (
 	"bytes"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +43,62 @@ func TestNodeMayStopOnlyOnceADeadFellowIsReplaced(t *testing.T) {
 	}
 	s.powerOff(all[1])
 	s.expect("old", all[2], spare)
+}
+
+// A lookout holds up each write that has some words in it, until it is released.
+type lookout struct {
+	words    string
+	seen     atomic.Bool
+	released chan struct{}
+}
+
+func (l *lookout) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte(l.words)) {
+		l.seen.Store(true)
+		<-l.released
+	}
+	return len(data), nil
+}
+
+// tapped returns a stand-in for the machine's commands, which shows its answers to a writer before it passes them on.
+func (m *machine) tapped(answers io.Writer) *machine {
+	listener, err := net.Listen("tcp", m.site.address())
+	must(m.site.t, err)
+	m.site.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", m.listen)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go func() { io.Copy(io.MultiWriter(answers, near), far); near.Close() }()
+			go func() { io.Copy(far, near); far.Close() }()
+		}
+	}()
+	return &machine{listen: listener.Addr().String()}
+}
+
+func TestMayStopAsksAboutTheStoreThatNowHasTheAddress(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	all := s.found(3)
+	renewed := all[2]
+	s.awaitAcquainted(all)
+	renewed.replaceDisk("")
+
+	status := &lookout{words: renewed.addr, released: make(chan struct{})}
+	via := all[0].tapped(status)
+	var command sync.WaitGroup
+	defer command.Wait()
+	defer close(status.released)
+	command.Go(func() {
+		if out, ok := via.seam("node", "may-stop", renewed.addr, "--wait", "30s"); !ok {
+			t.Error(out)
+		}
+	})
+	eventually(t, "a status that has only the old store", status.seen.Load)
+	s.start(renewed)
 }
 
 func TestLostRangeHoldsUpNoBystander(t *testing.T) {
