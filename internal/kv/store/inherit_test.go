@@ -108,3 +108,31 @@ func TestInheritedReplicaThatDiffersIsWithheldThoughItsLeaderNeverHears(t *testi
 	}
 	c.expectOnly("k", "value")
 }
+
+// The left range has matched, and then takes in the right one, which has not.
+func TestInheritedRangeIsComparedAgainAsSoonAsItHasMerged(t *testing.T) {
+	c := newStepped(t)
+	c.served(put("x", "v"))
+	c.served(split("m"))
+	c.run(2 * time.Second)
+	c.tap = func(b *wire.Batch) {
+		for _, m := range b.Messages {
+			if m.Range != 1 && m.Control.GetDigestAnswer() != nil {
+				m.Control.DigestAnswer = &wire.Digest{Index: 1}
+			}
+		}
+	}
+	for i := range c.stores {
+		c.inherit(i)
+	}
+	c.run(10 * time.Second)
+	if s := c.stores[0]; !c.serves(s, "a") || c.serves(s, "x") {
+		t.Fatal("the left range alone should have matched")
+	}
+	c.served(merge("a", "m"))
+	for i, s := range c.stores {
+		if !c.runUntil(5*time.Second, s.compared) || !c.serves(s, "x") {
+			t.Errorf("store %d does not serve the merged range", i)
+		}
+	}
+}

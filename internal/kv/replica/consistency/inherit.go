@@ -45,8 +45,8 @@ func (c *Checker) CompareInherited(mayAsk func() bool) {
 	awaited := slices.DeleteFunc(desc.Voters(), func(store uint64) bool {
 		return store == c.env.Store || c.env.Peers.Health(store) == peers.Silent || slices.Contains(c.matching.unmatched, store)
 	})
-	switch {
-	case c.digest != nil && len(awaited) > 0 && now < c.matching.until:
+	switch { // after a merge, all that the digest covers may have matched already
+	case c.digest != nil && len(awaited) > 0 && now < c.matching.until && c.env.Inherited.Overlaps(c.matching.span):
 		for _, store := range awaited {
 			c.tell(store, c.rangeID, &wire.Control{DigestQuestion: &wire.Digest{Index: c.digest.Index}})
 		}
