@@ -694,3 +694,7 @@ Some of these were limits that the manual or the journal had admitted.
 - [Three setups that the manual warns of gave no sign](three-unguarded-setups.md)
 - [A zone with a carriage return counted as another](zone-with-a-blank.md)
 - [Between two clocks, the time stood still and nobody knew](time-lost-between-two-clocks.md)
+- [A node that restarted beside a cut link was never ready](cut-link-never-ready.md)
+- [A clean stop waited two seconds for a silent peer](stop-waited-for-a-silent-peer.md)
+- [`may-stop` waited for a store that had been replaced](may-stop-took-the-old-store.md)
+- [After an upgrade from 0.1, a merged range refused reads for a minute](merged-range-was-withheld.md)
