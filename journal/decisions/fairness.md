@@ -37,7 +37,13 @@ The waits of over 300 were all on links of 1 ms, where a pause of 150 ms is that
 - [Two sessions deadlocked](../bugs/bug-guesses-deadlocked.md) over an account and its next line.
 - [Long links lost sessions](../bugs/bug-far-links-lost-sessions.md). One guess there was wrong: a leader's patience first followed its slowest recent commit, which one election would have raised for long.
 
+**A wrong guess.** At first every wait in line counted towards keeping one's keys. Under a real load, some transaction at the first coordinator is always in line, so the busiest accounts were kept nearly all the time.
+Three nodes then peaked at 33,000 to 53,000 a second, against 64,000 to 68,000 in turns with release 0.4, though the host was noisy. Keys are now kept only after three turns have been lost. The table above is from before that, and 120 crowds since were alike.
+
 ## What it costs
+
+Three nodes of two cores, with a fee and Zipf accounts, peaked at 55,900 and 74,400 a second. Release 0.4 did 76,300 and 69,100 in turns with them, and one coordinator 63,500 and 47,700. With spreading forced it was 78,300 and 78,000.
+The machine's load was about 80 on 32 cores, and the first of those runs began with 2 s at half speed. So these show no cost, and cannot rule out one of a tenth.
 
 A span that is in line holds back the payments within it, on every node, for a few rounds. Behind a stranded lock it does so for 50 to 200 ms at a time, with ever longer pauses between.
 Where nodes are 100 ms apart, a dead coordinator's locks are found after up to 1 s, and not 150 ms. The worst crowds there still keep a payment waiting for over 15 s, since each round takes a second.

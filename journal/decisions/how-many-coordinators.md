@@ -27,6 +27,7 @@ One that gains nothing is tried again after 2, 8 and then 32 s. The client's res
 - **A fault spoils a measure.** In the tests' model, one coordinator was measured during a fault and three after it. Three then seemed to gain for good, though they carried 40% less.
   Under overload each neighboring rung is now measured again after 4 s, unless the present one did alike before and after its visit. To do that every 6 s regardless cost over a tenth of the peak.
 - **A trial cannot be judged by its first sample.** On three real nodes the new coordinators were still connecting, and a rung that gains was left after 0.7 s. A trial now has a second.
+- **Nor can a rung that has proved itself be left at a dip.** On a noisy host, three coordinators that carried 70,000 against 53,000 were left after one bad second, and not tried again for eight. Such a rung now outlasts a dip of 2 s.
 
 ## Measured
 
