@@ -728,7 +728,7 @@ type Tally struct {
 	Waited   int64  `protobuf:"varint,6,opt,name=waited,proto3" json:"waited,omitempty"`
 	// How many were refused for overload, or ran out of time.
 	Refused uint64 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
-	// How often one gave up its locks to wait.
+	// How often one gave up its locks to wait, or waited behind a span.
 	StoodBack     uint64 `protobuf:"varint,8,opt,name=stood_back,json=stoodBack,proto3" json:"stood_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

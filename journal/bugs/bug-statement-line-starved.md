@@ -8,4 +8,4 @@
 
 **The fix.** By [one rule of fairness](../decisions/fairness.md), a wrong guess counts as being passed over. The payment now takes about 60 ms.
 
-**The test.** `TestNobodyStarves`.
+**The test.** `TestLineIsWrittenAmongSingleAddsAndPaymentsWithNone`, and `TestNobodyStarves` in some crowds.

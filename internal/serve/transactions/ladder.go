@@ -9,6 +9,8 @@ import "time"
 const (
 	// A rung is judged by the best of its last samplesKept.
 	samplesKept = 3
+	// A coordinator is busy if it decides a large batch's worth in each quickRound. A round has room for little more than fullerBy of those.
+	quickRound, fullerBy = 64 * time.Millisecond, 4
 	// The coordinators are catching up by themselves if a sample has less than this part of the last one's latency.
 	catchingUp = 0.9
 	// One that has gained in so many was no mistake. It is kept through a dip of up to longestDip, and may be tried again at once.
@@ -38,7 +40,8 @@ type sample struct {
 // gainsOn reports whether a carries more than b, or a like load sooner.
 func (a sample) gainsOn(b sample) bool {
 	sooner := a.rate*b.latency.Seconds() > powerGain*b.rate*a.latency.Seconds()
-	return a.rate > rateGain*b.rate || sooner && a.rate > b.rate/2 && !a.overloaded
+	more := a.rate > clearly*b.rate || a.rate > rateGain*b.rate && a.latency < 2*b.latency // or it may only be catching up on its own stalls
+	return more || sooner && a.rate > b.rate/2 && !a.overloaded
 }
 
 // A rung remembers how it did when it was last left.
@@ -97,7 +100,7 @@ func (l *ladder) take(now time.Duration, s sample, from float64, nodes int) {
 	}
 	judged := len(l.recent) == samplesKept || !gains && l.losesClearly(now, best)
 	switch {
-	case gains && l.isBehind(from) && widthOf(l.level, nodes) < nodes && l.mayClimb(now, best):
+	case gains && l.isBehind(from, widthOf(l.level, nodes)) && widthOf(l.level, nodes) < nodes && l.mayClimb(now, best):
 		l.step(now, best, +1)
 	case l.level == 0 || !judged:
 	case !gains && l.gains >= samplesToProve && now < l.gainedAt+longestDip:
@@ -115,8 +118,12 @@ func (l *ladder) take(now time.Duration, s sample, from float64, nodes int) {
 }
 
 // isBehind takes two samples, since a single stall makes a few large batches. More coordinators would be no less hindered.
-func (l *ladder) isBehind(from float64) bool {
-	behind := func(s sample) bool { return s.batch >= from && !s.hindered }
+// Long links make large batches too, so those count only if they come quickly, nearly fill a round, or leave some out.
+func (l *ladder) isBehind(from float64, width int) bool {
+	behind := func(s sample) bool {
+		quick := s.rate/float64(width)*quickRound.Seconds() >= from
+		return s.batch >= from && !s.hindered && (quick || s.batch >= fullerBy*from || s.overloaded)
+	}
 	n := len(l.recent)
 	return n >= 2 && behind(l.recent[n-2]) && behind(l.recent[n-1]) && !l.isCatchingUp()
 }

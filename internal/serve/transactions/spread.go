@@ -23,7 +23,7 @@ const (
 	longestCounted = 5 * time.Second
 	// The coordinators are overloaded if they refuse one transaction in refusedOneIn, or are too late with it.
 	refusedOneIn = 100
-	// They are hindered if one in hinderedOneIn has to wait for a slow range, or for another session.
+	// They are hindered if one in hinderedOneIn has to wait for a slow range, a span or another session.
 	hinderedOneIn = 4
 )
 
@@ -72,7 +72,10 @@ func (s *spreader) setWidth(now time.Duration, width int) {
 }
 
 // count takes a transaction that is done. One that is sent elsewhere counts there.
-func (s *spreader) count(took time.Duration, failure *seampb.Error, late bool) {
+func (s *spreader) count(took time.Duration, failure *seampb.Error, late, heldBack bool) {
+	if heldBack {
+		s.tally.StoodBack++
+	}
 	if failure == nil {
 		s.tally.Answered, s.tally.Waited = s.tally.Answered+1, s.tally.Waited+int64(min(took, longestCounted))
 	} else if late || failure.Code == seampb.Error_OVERLOADED {
@@ -89,7 +92,7 @@ func (s *spreader) endWindow(now time.Duration, counts coordinator.Stats) *seamp
 		s.name = rand.Uint64()
 	}
 	t := s.tally.CloneVT()
-	t.Coordinator, t.Took, t.StoodBack = s.name, int64(now-s.began), counts.StoodBack-s.counts.StoodBack
+	t.Coordinator, t.Took, t.StoodBack = s.name, int64(now-s.began), t.StoodBack+counts.StoodBack-s.counts.StoodBack
 	t.Transactions, t.Batches = counts.Transactions-s.counts.Transactions, counts.Batches-s.counts.Batches
 	s.tally.Reset()
 	s.began, s.counts = now, counts

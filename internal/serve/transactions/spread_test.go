@@ -118,12 +118,17 @@ func TestNextInLineGoesOnWithAsManyCoordinators(t *testing.T) {
 
 func TestNoMoreCoordinatorsAreTriedForABacklogOrASlowRange(t *testing.T) {
 	for _, c := range []struct {
-		hindered      bool
+		sample
 		latencyFactor float64
 		climbs        bool
-	}{{false, 1, true}, {true, 1, false}, {false, 0.7, false}} {
+	}{
+		{sample{rate: 20_000, batch: 1000}, 1, true}, {sample{rate: 20_000, batch: 1000, hindered: true}, 1, false}, {sample{rate: 20_000, batch: 1000}, 0.7, false},
+		// Over long links.
+		{sample{rate: 5000, batch: 1000}, 1, false}, {sample{rate: 5000, batch: 2000}, 1, true}, {sample{rate: 5000, batch: 1000, overloaded: true}, 1, true},
+	} {
 		var l ladder
-		s := sample{rate: 5000, batch: 1000, latency: 3 * time.Second, hindered: c.hindered}
+		s := c.sample
+		s.latency = 3 * time.Second
 		for i := range 3 {
 			l.take(time.Minute+time.Duration(i)*shortestSample, s, 400, 15)
 			s.latency = time.Duration(float64(s.latency) * c.latencyFactor)
@@ -131,5 +136,22 @@ func TestNoMoreCoordinatorsAreTriedForABacklogOrASlowRange(t *testing.T) {
 		if l.level > 0 != c.climbs {
 			t.Errorf("%+v: it is at level %d", c, l.level)
 		}
+	}
+}
+
+// One coordinator was measured during a fault, so three seem to gain, though they carry less.
+func TestMeasureThatAFaultSpoiledIsTakenAgain(t *testing.T) {
+	var l ladder
+	now, run := time.Minute, func(rate float64) sample {
+		return sample{rate: rate, batch: 2000, latency: 2 * time.Second, overloaded: true}
+	}
+	for ; l.level == 0; now += shortestSample {
+		l.take(now, run(5000), 400, 3)
+	}
+	for end := now + 10*time.Second; now < end && l.level > 0; now += shortestSample {
+		l.take(now, run(12_000), 400, 3)
+	}
+	if l.level != 0 {
+		t.Error("three coordinators have refused transactions for 10 s, and one has not been tried")
 	}
 }

@@ -108,7 +108,7 @@ func (k *call) Gone() bool { return k.ctx.Err() != nil }
 func (k *call) Done(*coordinator.Transaction) {
 	s := k.s
 	s.done, k.advice = append(s.done, k), s.advice
-	s.spreader.count(s.now-k.asked, k.Failure(), s.now >= k.Deadline)
+	s.spreader.count(s.now-k.asked, k.Failure(), s.now >= k.Deadline, k.WasHeldBack())
 }
 
 // New returns a service, which needs Run.

@@ -179,6 +179,25 @@ func TestNobodyStarves(t *testing.T) {
 	}
 }
 
+// R44. Payments release the account in every batch, and single adds then change its sequence number before the next.
+func TestLineIsWrittenAmongSingleAddsAndPaymentsWithNone(t *testing.T) {
+	t.Parallel()
+	const link = 5 * time.Millisecond
+	m := &market{Cluster: startStill("a", "c", "d", "x"), longest: map[string]time.Duration{}, limit: 150 * link}
+	defer m.Close()
+	m.LearnRoutes()
+	m.tellers, m.Pace.Link, m.clients.patience = []*Coordinator{m.NewCoordinator("teller")}, Delay{Usual: link}, m.limit
+	m.tellers[0].Home = []byte("x")
+	payment, line, singleAdd, until := steadyTrades[0], steadyTrades[2], steadyTrades[3], m.now+2*m.limit
+	m.stream(payment, link/8, until)
+	m.stream(singleAdd, link/8, until)
+	m.RunFor(40 * link)
+	m.send(line, func() {})
+	if m.RunFor(3 * m.limit); len(m.starved) > 0 || m.longest[line.name] == 0 || m.Err() != nil {
+		t.Errorf("%q starved: %v", m.starved, m.Err())
+	}
+}
+
 // A computed key is in a Commit three times, so one that is within every other limit can be too large for any range.
 func TestCommitThatNoRangeWouldTakeIsRefused(t *testing.T) {
 	t.Parallel()

@@ -135,6 +135,9 @@ func (t *Transaction) Outcome() *seampb.Outcome { return &t.run.Outcome }
 // Pause is how long the answer of a transaction that is done should be kept back, to slow its caller (R17).
 func (t *Transaction) Pause() time.Duration { return t.pause }
 
+// WasHeldBack reports whether it has waited behind the claim of a span.
+func (t *Transaction) WasHeldBack() bool { return t.claimed }
+
 // Failure is the error of a transaction that is done, or nil.
 func (t *Transaction) Failure() *seampb.Error { return t.err }
 
