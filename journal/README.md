@@ -272,6 +272,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [attack-on-marks-and-keepers](reviews/attack-on-marks-and-keepers.md) | Can a key expire early, or an old disk count by half of its keepers? |
 | [attack-on-the-name-of-a-stop](reviews/attack-on-the-name-of-a-stop.md) | Can an old disk count beside the counter of a stop? |
 | [attack-on-the-last-changes-of-0.4](reviews/attack-on-the-last-changes-of-0.4.md) | Can the last fixes to backups, expiry, scans and storage answer wrongly? |
+| [attack-on-0.4-and-its-first-fixes](reviews/attack-on-0.4-and-its-first-fixes.md) | What did outside tests find in release 0.4, and in the fixes to it? |
 | [steady-tests](reviews/steady-tests.md) | Why did CI fail on tests that had always passed, and what did the long runs find? |
 | [flaky-tests](reviews/flaky-tests.md) | Which tests failed by bad luck, and how were they found? |
 | [changed-fault-tests](reviews/changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |

@@ -2280,3 +2280,22 @@ A model that wrote none of these read them, through 1ca35a1f. It ran the 21 muta
 | `TestOneThatWaitsToAddKeepsOutOnlyThoseWhoCouldNotShare` | Stricter, by two cases. |
 | `TestKeyThatIsContendedAgainIsKeptTogetherForLonger` | As strict, for a rule that was changed on purpose. `TestFewTransactionsTryAKeyThatWasContendedTwice` has the rest. |
 | The mutant `size records` | It now takes out both guards, and each has a mutant of its own. |
+
+## The first fixes after release 0.4
+
+Models that wrote none of these read the diffs from a7c05e38. They ran few of the tests.
+
+| test | verdict |
+| --- | --- |
+| `TestPowerCutDuringAnUpgradeIsHarmless` | **Weaker, and mended.** The archive of 0.4 took turns with the older ones, where it should have been added. |
+| `TestFailedWriteThatSpoilsAFrameAndItsCopyCostsNoStore`, now `TestOnlyAnExactCountProvesThatACopyFailed` | **Weaker, and mended.** It no longer opened the log with the count. |
+| `testSalvaged` | **Weaker, and mended.** It took either of two numbers of doubtful spans, where each archive has one. |
+| `TestCrashAtEveryFileOperationWithCopies` | **Weaker, and mended.** Nothing crashed the opening of a log of 0.4 at every file operation. |
+| The scenario `upgrade` | **Weaker, and mended.** Its refusals went with version 3, and it required none for version 5. |
+| `TestChangeThatFindsNoRoomIsRefused` | As strict at version 5. The refusal at version 4 was lost, and is back in `TestEntryThatFindsNoRoomWaitsAndIsReported`. |
+| Nine tests of the log's copies | As strict. They read images that 0.4 wrote, with the same assertions. |
+| Seven tests and six mutants of the writer of copies, and the gates of version 4 | Gone with their code. |
+| `TestStoreThatWakesCallsNoTrueTimeTheFuture` | As strict, with `TestLinkThatStaysSlowLeavesAStoreSure`. |
+| `TestValueFileThatIsLostOrSwappedIsFoundAtTheStart`, `TestClusterOfAnOlderRelease` | Stricter. |
+| `TestWordOfTheTimeEndsTheConnectionsOfAnExpiredCertificate` | Stricter. It used to require that a connection be kept past its expiry. |
+| The tests of the undo, of cursors and of the packages' retries | Four are stricter, and three as strict. |

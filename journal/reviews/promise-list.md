@@ -220,7 +220,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P177 | Writes resume within 5 s of a node's unannounced death, and usually within 1 s. | `failover`, which is not in the script |
 | P178 | The tutorial's commands print what it shows, and the reference has every command, setting, metric and error. | *`TestTutorial`*, *`TestReference…`* |
 | P174 | Programs build from the Go client's own module, without the node's dependencies, and from a checkout. | *`TestProgramsBuildFromTheClientsModuleAndFromACheckout`* |
-| P190 | The folders, backups and salvages of 0.3 and 0.2 open whole. Nodes of 0.3 run beside this release until `seam upgrade`, and those of 0.2 are upgraded with a full stop or through 0.3. | `upgrade`, `upgrade-calm`; *`TestOldClusterKeepsItsRecordsThroughAnUpgrade`*, *`TestOldBackupsRestoreWhole`*, *`TestOldSalvageKeepsItsDoubt`*, *`TestClusterOfTheSecondRelease`* |
+| P190 | The folders, backups, archives and salvages of every earlier release open whole. Nodes of 0.4 run beside this release until `seam upgrade`, and older ones are upgraded with a full stop or through the releases between. | `upgrade`, `upgrade-calm`; *`TestOldClusterKeepsItsRecordsThroughAnUpgrade`*, *`TestOldBackupsRestoreWhole`*, *`TestOldSalvageKeepsItsDoubt`*, *`TestClusterOfAnOlderRelease`* |
 | P191 | After an upgrade from 0.2 or 0.1, a replica answers nothing until it has matched its peers, also in its locks and its records of calls. | *`TestInheritedReplicasAnswerNothingUntilTheyMatch`*, *`TestRecordOfACallThatWasSwappedBeforeTheUpgradeIsFound`* |
 | P192 | With TLS, a node serves no data until it has heard the cluster's time. The Go client sends plain text only if it is told to. | *`TestNodeServesNoDataUntilItHasHeardTheTime`*, *`TestPlainTextMustBeAskedFor`* |
 | P193 | A node that is catching up does not make clients send its leaders' requests twice. | *`TestLaggingNodeSaysThatItIsSlowAndNotThatItDrains`*, *`TestCallsGoStraightToADrainingNodeOnlyWhileItLeads`*. It can still slow them: `restart-near-the-peak`. |
@@ -239,7 +239,7 @@ Some of these scenarios are played only by hand, and not by the script or by CI:
 | P482 | Keys expire however often nodes restart. Those that are there when an expiry is set, set again or shortened, or are restored, count as written then. | `expiry`; *`TestKeysExpireThroughRestartsAndNeverEarly`*, *`TestAgesOutlastRestarts`*; set again or shortened: only *`TestExpiryThatIsSetAgainBeginsAnew`*, *`TestExpiryThatIsShortenedBeginsAnew`* |
 | P246 | Each transaction that writes is counted once by its outcome, and the slowest are logged with their request IDs. | *`TestEachTransactionIsCountedOnceAndSlowOnesAreLogged`* |
 | P305 | `seam certs list` shows each certificate once, with its true state. A node warns before a caller's certificate expires. | *`TestListShowsEachCertificateOnceEvenIfItsFolderIsGone`*, *`TestCallerCountsUntilItRenewsOrStaysAwayOrIsRevoked`* |
-| P385 | An append-only certificate creates and reads under its prefix, and never changes or deletes there, through any API. Of racing puts one succeeds, and a repeat gets its first answer. No node of 0.3 takes it for more. | `append-only`; *`TestAppendOnlyPutsCreateOnce`*, *`TestAppendOnlyEntriesNeverChange`*, *`TestAppendOnlyIsNeverTakenForMore`* |
+| P385 | An append-only certificate creates and reads under its prefix, and never changes or deletes there, through any API. Of racing puts one succeeds, and a repeat gets its first answer. | `append-only`; *`TestAppendOnlyPutsCreateOnce`*, *`TestAppendOnlyEntriesNeverChange`*, *`TestAppendOnlyIsNeverTakenForMore`* |
 | P386 | Refusals reach the audit trail, at a bounded rate, and all are counted. | *`TestRefusalsReachTheTrailAtABoundedRate`* |
 | P387 | An encrypted place shows no key or value, takes no clear text, and restores exactly with any one identity that its latest command named. Without one nothing loads. Damage shows without one. | the lane `encrypted`; *`TestEncryptedBackupRestoresOnlyWithAnIdentity`*, *`TestEncryptedBackupNoticesDamageWithNoIdentity`*, *`TestEncryptedSalvageAndArchive`*, *`TestKeyFilesWorkAsPeopleSaveThem`* |
 | P480 | A backup that names a new recipient prints only a time that this recipient alone can restore. | *`TestBackupReportsOnlyATimeThatItsRecipientsCanRestore`* |
