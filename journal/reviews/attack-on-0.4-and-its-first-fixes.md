@@ -32,7 +32,7 @@ Each find has a case and a control, and [the list of bugs](../bugs/README.md#fou
 These were only read, or seen once.
 
 - With one survivor under load, a salvage listed 941 keys as lost whose last value was in a file that was still there. That may be a flush that was never listed.
-- A salvage drops a key whose last write in the log is a whole put, if the value before it is lost. A lender that has collected the lost version lends nothing, though it can read the present one.
+- In a salvage, a lender that has collected the lost version lends nothing, though it can read the present one.
 - A standby looks for a rival only an hour back. At an opening, one node's stale view of the place may hide another's report of a lost manifest.
 - A job that is paused on copied folders has no owner, so that cluster never sees that it is replaced.
 - A node takes any revocation from a peer, unverified and for good. The checks of the list are quadratic, and were not tried with 10,000 entries.
