@@ -90,12 +90,22 @@ func (c cell) apply(m *seampb.Mutation, at int64) (cell, report) {
 	return c, r
 }
 
-// changes reports whether an answer says that its write changed something.
-func changes(m *seampb.Mutation, reply *seampb.Response) bool {
-	for range reply.Skipped {
+// kindRun is the kind of the mutation that an answer says was run.
+func kindRun(m *seampb.Mutation, reply *seampb.Response) seampb.Mutation_Kind {
+	for range reply.GetSkipped() {
 		m = m.GetOtherwise()
 	}
-	switch m.GetKind() {
+	return m.GetKind()
+}
+
+func deletes(m *seampb.Mutation, reply *seampb.Response) bool {
+	kind := kindRun(m, reply)
+	return kind == seampb.Mutation_DELETE || kind == seampb.Mutation_DELETE_SPAN
+}
+
+// changes reports whether an answer says that its write changed something.
+func changes(m *seampb.Mutation, reply *seampb.Response) bool {
+	switch kindRun(m, reply) {
 	case seampb.Mutation_NONE:
 		return false
 	case seampb.Mutation_DELETE:

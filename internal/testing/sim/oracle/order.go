@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 	"strings"
 
@@ -68,8 +69,11 @@ func (l lineage) after(at int64) int {
 func (h *History) checkOrder() error {
 	var g graph
 	txns, lineages := map[*Txn]precedence.Op{}, make([]lineage, len(h.keys))
+	sightings := slices.Clone(h.sightings)
 	for k := range h.keys {
-		for i, v := range h.versions(k) {
+		versions, absences := h.versions(k)
+		sightings = append(sightings, absences...)
+		for i, v := range versions {
 			p := placed{at: v.at}
 			switch w := v.write; {
 			case w == nil:
@@ -83,7 +87,7 @@ func (h *History) checkOrder() error {
 			lineages[k] = append(lineages[k], p)
 		}
 	}
-	for _, s := range h.sightings {
+	for _, s := range sightings {
 		read := g.Add(s, s.began, s.answered)
 		for _, l := range lineages[s.first:s.limit] {
 			l.place(&g, read, l.after(s.at)-1, l.after(s.at))
@@ -107,14 +111,20 @@ func (h *History) checkOrder() error {
 	return errors.New("not linearizable: each of these must precede the next, and the last the first:\n  " + strings.Join(lines, "\n  "))
 }
 
-// versions returns the known changes to a key, oldest first.
-func (h *History) versions(key int) (versions []version) {
+// versions returns the known changes to a key, oldest first. A span delete that found the key absent changed
+// nothing. It is held to real time as a read of that absence is.
+func (h *History) versions(key int) (versions []version, absences []sighting) {
+	absent := true
 	for _, p := range timeline(h.points[key]) {
-		if p.from == "" || p.write != nil && (p.write.txn != nil || changes(p.write.write.Mutation, p.reply)) {
-			versions = append(versions, version{p.at, p.write})
+		switch w := p.write; {
+		case w != nil && w.txn == nil && w.deletesSpan() && absent:
+			absences = append(absences, sighting{key, key + 1, p.at, w.began, w.answered, "a span delete"})
+		case p.from == "" || w != nil && (w.txn != nil || changes(w.write.Mutation, p.reply)):
+			versions = append(versions, version{p.at, w})
+			absent = w != nil && deletes(w.write.Mutation, p.reply)
 		}
 	}
-	return versions
+	return versions, absences
 }
 
 // in returns the transaction's one operation in a graph.
