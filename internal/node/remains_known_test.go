@@ -13,5 +13,5 @@ func TestSalvageKeepsALoggedPutOverABadTableThoughAMergedRangesLogIsFreed(t *tes
 	if knownbug.Shows(t, "salvage-behind-a-merge") {
 		return
 	}
-	salvageBehindAFreedMerge(t, 20)
+	salvageBehindAFreedMerge(t, 20).requireWhole(t)
 }

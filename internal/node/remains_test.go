@@ -295,11 +295,35 @@ func TestSalvageKeepsTheWritesBehindABadPage(t *testing.T) {
 // As "a merge" above, but the first node has freed the right half's log. So the third cannot be brought through the merge.
 func TestSalvageKeepsALoggedPutThoughAMergedRangesLogIsFreed(t *testing.T) {
 	t.Parallel()
-	salvageBehindAFreedMerge(t, 16<<10)
+	salvageBehindAFreedMerge(t, 16<<10).requireWhole(t)
+}
+
+// So small a value is in a table, whose bad page costs the keys near it.
+func TestSalvageOwnsUpToWhatAMergedRangesFreedLogCosts(t *testing.T) {
+	t.Parallel()
+	got := salvageBehindAFreedMerge(t, 20)
+	for _, key := range got.lost {
+		owned := slices.ContainsFunc(got.Sources, func(s *salvage.Source) bool { return s.Doubtful() && s.Span().Contains([]byte(key)) })
+		if !owned || key < string(statementKey(500)) || key >= string(statementKey(1500)) {
+			t.Errorf("it lost %s, which is far from the bad page, or in no doubtful span (%v)", key, owned)
+		}
+	}
+	t.Log("it lost", got.lost)
+}
+
+type salvaged struct {
+	*salvage.Result
+	lost []string
+}
+
+func (s salvaged) requireWhole(t *testing.T) {
+	if len(s.lost) > 0 || len(s.Unreadable) == 0 {
+		t.Errorf("it lost %v, or met no damage", s.lost)
+	}
 }
 
 // salvageBehindAFreedMerge damages the value of one key, which lies among some small ones.
-func salvageBehindAFreedMerge(t *testing.T, size int) {
+func salvageBehindAFreedMerge(t *testing.T, size int) salvaged {
 	const key = 1000
 	w := newWreck(t)
 	w.write(0, 40, 1, 16<<10)
@@ -345,9 +369,8 @@ func salvageBehindAFreedMerge(t *testing.T, size int) {
 	w.Stop(1)
 	w.salvage(0)
 	w.Restart(2)
-	if result, lost := w.salvage(2, 0); len(lost) > 0 || len(result.Unreadable) == 0 {
-		t.Errorf("it lost %v, or met no damage", lost)
-	}
+	result, lost := w.salvage(2, 0)
+	return salvaged{result, lost}
 }
 
 // awaitApplied waits until a node has applied all that was written.

@@ -157,7 +157,7 @@ class Retries(unittest.TestCase):
         call, answers = Call(SimpleNamespace(enter=lambda: None, closed=False), 60), ["UNAVAILABLE", "INVALID"]
         call.writes, call.request_id, call.request_date = True, "id", NOW
         with self.assertRaises(InvalidError) as caught:
-            asyncio.run(call.run(lambda _: asyncio.sleep(0, Failure(answers.pop(0), ""))))
+            asyncio.run(call.run(lambda _: asyncio.sleep(0, Failure.of(wire.Error(reason=answers.pop(0))))))
         self.assertEqual((caught.exception.reason, caught.exception.request_id, caught.exception.request_date), ("INVALID", "id", NOW))
 
     def test_a_call_on_a_cursor_names_one_moment_in_all_its_attempts_and_hides_no_change(self) -> None:

@@ -154,8 +154,9 @@ test("an error says that nothing changed only if no attempt may have applied", a
   );
   // This one has no nodes, since an attempt that ran out of time on a busy machine would rightly leave a doubt.
   const [{ Call }, { Failure }] = [inside("retry.js"), inside("nodes.js")];
-  const [call, answers] = [new Call({}, 60_000), ["UNAVAILABLE", "INVALID"]];
-  const refused = Object.assign(call, { writes: true, request: options }).run(async () => new Failure(answers.shift(), ""));
+  const [call, answers] = [new Call({}, 60_000), [Reason.UNAVAILABLE, Reason.INVALID]];
+  const attempt = async () => Failure.of({ reason: answers.shift(), message: "" });
+  const refused = Object.assign(call, { writes: true, request: options }).run(attempt);
   await assert.rejects(refused, { name: "InvalidError", reason: "INVALID", ...options });
   const { seam } = await start(t, "break");
   await assert.rejects(seam.commit(new Transaction().get("a"), { timeoutMs: 200 }), { name: "UnavailableError" });

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,10 +51,11 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return errors.Join(err, sleep(r.ctx, time.Second), r.start(n), r.awaitWhole(), sleep(r.ctx, 2*time.Second))
 		}
 	}
+	refused := func() error { return errors.Join(r.tryGuards(), r.tryToRevive(client.ErrRefused, client.ErrInvalid)) }
 	return inOrder(
 		func() error { return sleep(r.ctx, 3*time.Second) },
-		r.tryGuards, replace(nodes[0], later), r.tryGuards, replace(nodes[0], earlier),
-		replace(nodes[0], later), replace(nodes[1], later), r.tryGuards,
+		refused, replace(nodes[0], later), refused, replace(nodes[0], earlier),
+		replace(nodes[0], later), replace(nodes[1], later), refused,
 		func() error { harm(nodes[2]); return nil },
 		replace(nodes[2], later), replace(nodes[3], later),
 		func() error { return r.expectVersion(version.Newest - 1) }, r.tryGuards,
@@ -70,7 +72,7 @@ func (r *run) upgrade(harm func(...*local.Node)) error {
 			return r.seam(r.ctx, nil, "upgrade")
 		},
 		func() error { return r.expectVersion(version.Newest) },
-		func() error { return r.tryToRevive(nil) },
+		func() error { return r.tryToRevive(error(nil)) },
 		r.tryGuards,
 		func() error { return errors.Join(nodes[1].Stop(r.ctx), r.expectTooOld(nodes[1], earlier)) },
 		replace(nodes[1], later),
@@ -98,11 +100,11 @@ func (r *run) tryGuards() error {
 	return nil
 }
 
-// tryToRevive puts a key with the version that it had before a delete, which the previous release could not apply.
-func (r *run) tryToRevive(want error) error {
+// tryToRevive puts a key with the version that it had before a delete, which the previous release takes for invalid.
+func (r *run) tryToRevive(want ...error) error {
 	return await(r.ctx, settleLimit, func(ctx context.Context) error {
 		_, err := r.goClients[0].Mutate(ctx, []byte("~revived"), &seampb.Mutation{Kind: seampb.Mutation_PUT, LeastVersion: 7})
-		return expect(errors.Is(err, want), "a put that revives a key got %v, and not %v", err, want)
+		return expect(slices.ContainsFunc(want, func(w error) bool { return errors.Is(err, w) }), "a put that revives a key got %v, and not %v", err, want)
 	})
 }
 
