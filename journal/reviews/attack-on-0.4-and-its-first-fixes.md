@@ -12,7 +12,7 @@ Each find has a case and a control, and [the list of bugs](../bugs/README.md#fou
 | the fixes to rights | 12 | The upgrade brought back a certificate that 0.4 had revoked. |
 | the fixes to backups and standbys | 12 | An opening passed a lost manifest. |
 | the fixes to clients and the undo | 12 | A restore advised an add of money that was there. |
-| the fixes to transactions | TXNCOUNT | A capture that waited through an outage was judged by the time before it. |
+| the fixes to transactions | 2 | A capture that waited through an outage was judged by the time before it. |
 
 **Many of the bugs in the last five rows were made by the fixes.** The second fixes have had less testing from outside than the first.
 
