@@ -38,7 +38,7 @@ func (h *History) Check() error {
 			return err
 		}
 	}
-	return h.checkOrder()
+	return h.checkOrder(replays)
 }
 
 // A world is one way that a key may be, given what has been replayed so far.
@@ -61,6 +61,11 @@ type change struct {
 }
 
 func (r *replay) liveAt(at int64) bool { return r.cellAt(at).version > 0 }
+
+func (r *replay) surelyAbsentAt(at int64) bool {
+	doubted := slices.ContainsFunc(r.doubts, func(w *Write) bool { return r.couldApply(w, at) })
+	return !doubted && !r.liveAt(at)
+}
 
 func (r *replay) cellAt(at int64) cell {
 	i, _ := slices.BinarySearchFunc(r.changes, at+1, func(c change, at int64) int { return cmp.Compare(c.at, at) })

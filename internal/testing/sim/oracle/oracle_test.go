@@ -189,3 +189,33 @@ func TestNothingGoesBeneathAnAddThatHasCommitted(t *testing.T) {
 		}
 	}
 }
+
+// A span delete of "a" ends, and then a put of "b" begins. A scan beside both shows the put, at a timestamp before the delete's.
+func TestScanMayMissOnlyASpanDeleteThatFoundNothing(t *testing.T) {
+	for name, c := range map[string]struct{ live, doubted, deletedFirst, right bool }{
+		"absent": {right: true}, "live": {live: true}, "perhaps live": {doubted: true}, "deleted before the scan began": {deletedFirst: true},
+	} {
+		s, reply := &story{History: New([]string{"a", "b"})}, &seampb.Response{Timestamp: 30, Whole: true}
+		if c.live {
+			s.answer(s.add(), 10, 1, nil)
+			reply.Items = append(reply.Items, &seampb.Item{Key: []byte("a"), Value: []byte("1"), Created: 10, Modified: 10, Version: 1})
+		} else if c.doubted {
+			s.add()
+		}
+		deleteA := func() {
+			s.answer(s.send(&seampb.Mutation{Kind: seampb.Mutation_DELETE_SPAN, End: []byte("b")}), 40, 0, nil)
+		}
+		if c.deletedFirst {
+			deleteA()
+		}
+		scan := s.BeginRead(&seampb.Read{Key: []byte("a"), Shape: seampb.Read_SCAN})
+		if !c.deletedFirst {
+			deleteA()
+		}
+		s.answer(s.BeginWrite(&seampb.Write{Key: []byte("b"), Mutation: &seampb.Mutation{Kind: seampb.Mutation_ADD, Delta: 1}}), 30, 1, nil)
+		reply.Items = append(reply.Items, &seampb.Item{Key: []byte("b"), Value: []byte("1"), Created: 30, Modified: 30, Version: 1})
+		if err := errors.Join(s.err, scan.Answered(reply, "n2"), s.Check()); (err == nil) != c.right {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -45,6 +45,8 @@ type lineage []placed
 type placed struct {
 	at int64
 	op precedence.Op
+	// idleUntil is when it was answered, if it is a plain span delete that surely found the key absent. Otherwise it is 0.
+	idleUntil int64
 }
 
 type graph = precedence.Graph[fmt.Stringer]
@@ -64,9 +66,19 @@ func (l lineage) after(at int64) int {
 	return sort.Search(len(l), func(i int) bool { return l[i].at > at })
 }
 
+// missedBy returns the position of the first version that a read must precede. A span delete that was under way beside the read,
+// and found the key absent, has left nothing to see. The read may then follow it.
+func (l lineage) missedBy(s sighting) int {
+	i := l.after(s.at)
+	for i < len(l) && l[i].idleUntil > s.began {
+		i++
+	}
+	return i
+}
+
 // checkOrder holds writes, transactions and current reads to real time, across keys: that is strict
 // serializability. Timestamps order the versions of one key, but say nothing of the order of two keys' writes.
-func (h *History) checkOrder() error {
+func (h *History) checkOrder(replays []*replay) error {
 	var g graph
 	txns, lineages := map[*Txn]precedence.Op{}, make([]lineage, len(h.keys))
 	sightings := slices.Clone(h.sightings)
@@ -80,6 +92,9 @@ func (h *History) checkOrder() error {
 				p.op = g.Add(v, 0, math.MaxInt64)
 			case w.txn == nil:
 				p.op = g.Add(v, w.began, w.answered)
+				if w.deletesSpan() && replays[k].surelyAbsentAt(v.at-1) {
+					p.idleUntil = w.answered
+				}
 			default:
 				p.op = w.txn.in(&g, txns)
 			}
@@ -90,7 +105,7 @@ func (h *History) checkOrder() error {
 	for _, s := range sightings {
 		read := g.Add(s, s.began, s.answered)
 		for _, l := range lineages[s.first:s.limit] {
-			l.place(&g, read, l.after(s.at)-1, l.after(s.at))
+			l.place(&g, read, l.after(s.at)-1, l.missedBy(s))
 		}
 	}
 	for _, t := range h.txns {
