@@ -35,9 +35,11 @@ The 54 nodes shared three cores, 10 to 20 ms apart, with 2,000 transfers a secon
 
 | trigger | before | after |
 | --- | --- | --- |
-| 5,000 a second for 3 s | 40,334 | 0, 0 |
-| a zone cut off for 15 s | 39,756 and 15,584, in the tester's runs | 0 |
-| three nodes paused for 30 s | 23,406 and 27,467, in the tester's runs | 0 |
+| 5,000 a second for 3 s | 40,334 | 0, 0, 262 †, 0 |
+| a zone cut off for 15 s | 39,756 and 15,584, in the tester's runs | 0, 23,128 †, 0 |
+| three nodes paused for 30 s | 23,406 and 27,467, in the tester's runs | 0, 0 |
+
+† The machine's load was 137 on 32 cores, and the nodes got as little as half of their three. They stalled while one node coordinated. No control ran beside those two.
 
 ## What it costs
 
