@@ -694,7 +694,13 @@ Some of these were limits that the manual or the journal had admitted.
 - [Three setups that the manual warns of gave no sign](three-unguarded-setups.md)
 - [A zone with a carriage return counted as another](zone-with-a-blank.md)
 - [Between two clocks, the time stood still and nobody knew](time-lost-between-two-clocks.md)
+- [A reader signed itself an admin's certificate](holder-signed-an-admin.md)
+- [A capture that waited through an outage passed its deadline](bug-queued-capture-passed-late.md)
+- [A restore took one node's old view of the place](bug-restore-took-one-nodes-view.md)
 - [A node that restarted beside a cut link was never ready](cut-link-never-ready.md)
 - [A clean stop waited two seconds for a silent peer](stop-waited-for-a-silent-peer.md)
 - [`may-stop` waited for a store that had been replaced](may-stop-took-the-old-store.md)
 - [After an upgrade from 0.1, a merged range refused reads for a minute](merged-range-was-withheld.md)
+- [Brief pauses of a minority fail transfers](brief-pauses-fail-transfers.md)
+- [Over long links, trials of more coordinators failed payments beside spans](bug-spreading-beside-spans.md)
+- [A node that restarted amid a refill was not ready until its snapshots had come](refill-kept-a-node-unready.md)

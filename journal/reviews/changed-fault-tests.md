@@ -2299,3 +2299,40 @@ Models that wrote none of these read the diffs from a7c05e38. They ran few of th
 | `TestValueFileThatIsLostOrSwappedIsFoundAtTheStart`, `TestClusterOfAnOlderRelease` | Stricter. |
 | `TestWordOfTheTimeEndsTheConnectionsOfAnExpiredCertificate` | Stricter. It used to require that a connection be kept past its expiry. |
 | The tests of the undo, of cursors and of the packages' retries | Four are stricter, and three as strict. |
+| The tests of transactions, the client's window and the simulator's patience | As strict or stricter, but for the next row. |
+| `TestSpreadingBeginsUnderALastingLoadAndEndsWithIt`, and the client's two tests of rests | Replaced with their mechanism. One reader found that they no longer had a stall, one node, slow rounds or a contended load. |
+
+### A second reading, of all the diffs
+
+The second reader wrote the mends, and they landed in f7d40d6f. With them, each of the five is as strict as it was.
+
+| test | verdict | why |
+| --- | --- | --- |
+| node `TestSalvageOwnsUpToWhatAMergedRangesFreedLogCosts` | weaker | A large value must now survive, which is stricter. But a small one is still lost, and only an expected failure runs that case. So nothing required the loss to be near the bad page, or in a doubtful span. The mend runs the small value. A lost key must be in a doubtful span, and among the small keys around it. It passed 2 runs of 2. |
+| baselines `TestOldFollowingBackupGoesOn` | weaker | It required an old release's job to go on with no command. Now it requires a pause, since unpacked folders are copies. Only a table of `onCopies` had the upgrade in place. A node that calls every folder a copy passed it and the three other tests of paused jobs. The mend is `TestFollowingBackupGoesOnThroughAnUpgradeInPlace`. It passes, and fails with that mutant. |
+| chaos `upgrade` and `upgrade-calm` | weaker | A new feature had to be refused at four points, and both releases ran at two of them. Now it was only once all nodes were new. The mend tries the reviving put at the other three points too. 0.4 calls it invalid, and 0.5 refuses it. `upgrade` passed one run with it. |
+| Python's and TypeScript's retries, the row `UNAVAILABLE`, `INVALID` | slightly weaker | The row made its own failures, and no longer decoded a node's answer. A package that took a node's `UNAVAILABLE` for a doubt would have passed. The mend makes them with `Failure.of`. Both pass. |
+| kv/store `TestFailedWriteThatSpoilsAFrameAndItsCopyCostsNoStore` | slightly weaker | Its successor asks the log's `Open` and `Prove`. Nothing required the store to pass its sync count on to them, which a folder of 0.4 still needs. The mend is `TestFailedWriteThatSpoiledAFrameAndItsCopyCostsNoStore`, on a saved folder. It passed 10 runs of 10, and fails if the store drops the count. |
+
+| test | verdict | why |
+| --- | --- | --- |
+| `TestRestoreAsksAboutARivalThatCannotBeRead` | stricter | The rival's receipt is hidden with its manifest. Every assertion stays, and the receipt alone must refuse too. |
+| `TestBackupGoesOnBesideALostRange` | stricter | It has the same faults, one more key, and two more assertions. |
+| `TestBackupUndoesAMistake`, and two tests of encryption | as strict | The counts are the same. The output has a time now, which is compared where the test knows it. |
+| the helper `followingJob` | as strict | It gives zero until the job is listed. No caller's condition holds for zero. |
+| backupapi `takeover_test.go` | as strict | Only its stubs changed. |
+| the simulator's `standByInStorm`, `TestStandbysInStorms` | stricter | Reads during an opening must equal the opened state. A difference fails the run, unless the story has rewritten the source. No limit or seed changed, but the new reads draw random numbers. |
+| the simulator's `madeUpBackup` | as strict | It has the same data, written by the real copier. |
+| mutants `full-backup-within-lost-changes`, `archiving-settles-a-race`, `copy-of-a-cluster-backs-up` | as strict | They break the same rules in the new code. They were not run here. |
+| mutant `changes-hide-their-full-backups-rival` | gone with its code | `TestChangesAreRefusedIfTheirFullBackupHasARival` stays as it was. |
+| chaos `refusesToEncrypt` | gone with its code | No cluster that runs this build is too old to encrypt. |
+| the oracle's `lostOneOfTwo` | as strict | The function has not changed, and the salvage must still lose nothing. Its stranded range is now counted as an expected failure, and fails the run if known bugs are to fail. By default it excuses what it did. |
+| `TestSalvageKeepsTheWritesBehindABadPage`, with no other replica | stricter | It allowed the loss of seven keys. Now it allows none, and damage must be met. |
+
+The other tests that it read were as strict or stricter, or went with their code.
+
+### A false alarm of the oracle
+
+Seed 81000000003 at 8fd79511 called a scan "not linearizable". A span delete was answered at a late timestamp, then a write to another range at an earlier one, and the scan had that write's timestamp.
+The span was empty, so the delete wrote nothing, and the scan rightly found it unchanged (R23). The oracle took every span delete for a version of each of its keys, though it already passed over the delete of one absent key.
+It now holds such a delete to real time as a read of the absence. `TestScanMayPassOnlyASpanDeleteThatFoundNothing` plays the history both ways, and requires the verdict if the key was there.
