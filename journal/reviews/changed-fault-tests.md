@@ -2333,6 +2333,5 @@ The other tests that it read were as strict or stricter, or went with their code
 
 ### A false alarm of the oracle
 
-Seed 81000000003 at 8fd79511 called a scan "not linearizable". A span delete was answered at a late timestamp, then a write to another range at an earlier one, and the scan had that write's timestamp.
-The span was empty, so the delete wrote nothing, and the scan rightly found it unchanged (R23). The oracle took every span delete for a version of each of its keys, though it already passed over the delete of one absent key.
-It now holds such a delete to real time as a read of the absence. `TestScanMayPassOnlyASpanDeleteThatFoundNothing` plays the history both ways, and requires the verdict if the key was there.
+The oracle [took a span delete that found nothing for a change](../bugs/oracle-scan-beside-an-idle-span-delete.md). Two fixes were written at once, and the second reader compared them.
+2096c86f was **weaker** than it had to be, since it excused a key that a write in doubt may have made live. It was taken out. 77922b83 excuses only an order that no value can show, and stays.

@@ -45,11 +45,6 @@ func (s *Store) recordedAt(key []byte) (end []byte, ok bool) {
 	return desc.GetEnd(), desc != nil && desc.OnStore(s.env.Store) == nil
 }
 
-func (s *Store) hasDataAt(key []byte) bool {
-	r := s.index.holder(key)
-	return r != nil && r.View().State.HasData()
-}
-
 // UnrecordedAsFarAsKnown is Unrecorded, but for the keys of which the directory knows no range, or one that is yet to fill a learner here. It is for
 // readiness alone, since it rises again if such a range turns out to have a voter here.
 func (s *Store) UnrecordedAsFarAsKnown() int {
@@ -64,7 +59,8 @@ func (s *Store) UnrecordedAsFarAsKnown() int {
 		if gaps.advanceTo(key) {
 			return gaps[0].End, true
 		}
-		if desc := s.env.Directory.Lookup(key).GetRange(); desc != nil && desc.OnStore(s.env.Store).GetLearner() && !s.hasDataAt(key) {
+		r, desc := s.index.holder(key), s.env.Directory.Lookup(key).GetRange()
+		if desc != nil && desc.OnStore(s.env.Store).GetLearner() && (r == nil || !r.View().State.HasData()) {
 			return desc.End, true
 		}
 		return s.recordedAt(key)

@@ -90,22 +90,12 @@ func (c cell) apply(m *seampb.Mutation, at int64) (cell, report) {
 	return c, r
 }
 
-// kindRun is the kind of the mutation that an answer says was run.
-func kindRun(m *seampb.Mutation, reply *seampb.Response) seampb.Mutation_Kind {
-	for range reply.GetSkipped() {
-		m = m.GetOtherwise()
-	}
-	return m.GetKind()
-}
-
-func deletes(m *seampb.Mutation, reply *seampb.Response) bool {
-	kind := kindRun(m, reply)
-	return kind == seampb.Mutation_DELETE || kind == seampb.Mutation_DELETE_SPAN
-}
-
 // changes reports whether an answer says that its write changed something.
 func changes(m *seampb.Mutation, reply *seampb.Response) bool {
-	switch kindRun(m, reply) {
+	for range reply.Skipped {
+		m = m.GetOtherwise()
+	}
+	switch m.GetKind() {
 	case seampb.Mutation_NONE:
 		return false
 	case seampb.Mutation_DELETE:

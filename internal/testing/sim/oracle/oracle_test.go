@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -113,32 +112,6 @@ func TestVerdicts(t *testing.T) {
 		if verdict(tell) == nil {
 			t.Errorf("%s went unnoticed", name)
 		}
-	}
-}
-
-// During a scan, "b" is deleted at timestamp 30, and then "a" is added to at 20. The scan has both as of 20.
-func TestScanMayPassOnlyASpanDeleteThatFoundNothing(t *testing.T) {
-	verdict := func(b *seampb.Item) error {
-		s := &story{History: New([]string{"a", "b"})}
-		toB := func(kind seampb.Mutation_Kind) *Write {
-			return s.BeginWrite(&seampb.Write{Key: []byte("b"), Mutation: &seampb.Mutation{Kind: kind}})
-		}
-		found := []*seampb.Item{item("1", 20, 20, 1)}
-		if found[0].Key = []byte("a"); b != nil {
-			s.answer(toB(seampb.Mutation_PUT), 10, 0, nil)
-			b.Key, found = []byte("b"), append(found, b)
-		}
-		scan := s.BeginRead(&seampb.Read{Key: []byte("a"), Shape: seampb.Read_SCAN})
-		s.answer(toB(seampb.Mutation_DELETE_SPAN), 30, 0, nil)
-		s.answer(s.add(), 20, 1, nil)
-		s.note(scan.Answered(&seampb.Response{Timestamp: 20, Items: found, Count: uint64(len(found))}, "n2"))
-		return errors.Join(s.err, s.Check())
-	}
-	if err := verdict(nil); err != nil {
-		t.Error(err)
-	}
-	if err := verdict(item("", 10, 10, 1)); err == nil || !strings.Contains(err.Error(), "not linearizable") {
-		t.Errorf("a scan that has the deleted key got the verdict %v", err)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 	"strings"
 
@@ -81,11 +80,8 @@ func (l lineage) missedBy(s sighting) int {
 func (h *History) checkOrder(replays []*replay) error {
 	var g graph
 	txns, lineages := map[*Txn]precedence.Op{}, make([]lineage, len(h.keys))
-	sightings := slices.Clone(h.sightings)
 	for k := range h.keys {
-		versions, absences := h.versions(k)
-		sightings = append(sightings, absences...)
-		for i, v := range versions {
+		for i, v := range h.versions(k) {
 			p := placed{at: v.at}
 			switch w := v.write; {
 			case w == nil:
@@ -102,7 +98,7 @@ func (h *History) checkOrder(replays []*replay) error {
 			lineages[k] = append(lineages[k], p)
 		}
 	}
-	for _, s := range sightings {
+	for _, s := range h.sightings {
 		read := g.Add(s, s.began, s.answered)
 		for _, l := range lineages[s.first:s.limit] {
 			l.place(&g, read, l.after(s.at)-1, l.missedBy(s))
@@ -126,20 +122,14 @@ func (h *History) checkOrder(replays []*replay) error {
 	return errors.New("not linearizable: each of these must precede the next, and the last the first:\n  " + strings.Join(lines, "\n  "))
 }
 
-// versions returns the known changes to a key, oldest first. A span delete that found the key absent changed
-// nothing. It is held to real time as a read of that absence is.
-func (h *History) versions(key int) (versions []version, absences []sighting) {
-	absent := true
+// versions returns the known changes to a key, oldest first.
+func (h *History) versions(key int) (versions []version) {
 	for _, p := range timeline(h.points[key]) {
-		switch w := p.write; {
-		case w != nil && w.txn == nil && w.deletesSpan() && absent:
-			absences = append(absences, sighting{key, key + 1, p.at, w.began, w.answered, "a span delete"})
-		case p.from == "" || w != nil && (w.txn != nil || changes(w.write.Mutation, p.reply)):
-			versions = append(versions, version{p.at, w})
-			absent = w != nil && deletes(w.write.Mutation, p.reply)
+		if p.from == "" || p.write != nil && (p.write.txn != nil || changes(p.write.write.Mutation, p.reply)) {
+			versions = append(versions, version{p.at, p.write})
 		}
 	}
-	return versions, absences
+	return versions
 }
 
 // in returns the transaction's one operation in a graph.
