@@ -1,6 +1,6 @@
 # Outside tests of release 0.4, and of the first fixes to it
 
-Eight models that had written none of the code tested unchanged programs, as separate processes on one crowded machine. Three took a7c05e38, and five took the fixes as they landed.
+Nine models that had written none of the code tested unchanged programs, as separate processes on one crowded machine. Three took a7c05e38, and six took the fixes as they landed.
 Each find has a case and a control, and [the list of bugs](../bugs/README.md#found-since-a7c05e38) says what became of it. This page has what held, and the leads that nobody has followed.
 
 | what was tested | bugs | the worst |
@@ -13,8 +13,9 @@ Each find has a case and a control, and [the list of bugs](../bugs/README.md#fou
 | the fixes to backups and standbys | 12 | An opening passed a lost manifest. |
 | the fixes to clients and the undo | 12 | A restore advised an add of money that was there. |
 | the fixes to transactions | 2 | A capture that waited through an outage was judged by the time before it. |
+| the second fixes to standbys, revocations and the undo | 6 | A node that was killed in its first start revoked an authority. |
 
-**Many of the bugs in the last five rows were made by the fixes.** The second fixes have had less testing from outside than the first.
+**Many of the bugs in the last six rows were made by the fixes.** Nobody has tested the fixes to the last row from outside.
 
 ## What held
 
@@ -24,7 +25,8 @@ Each find has a case and a control, and [the list of bugs](../bugs/README.md#fou
 - In about 20 salvages under load, no key was wrong in a span that the report called sound.
 - Six standbys whose backup began again 12 or 13 times each found no false difference, and equalled their sources. Four began on 0.4 and were upgraded halfway.
 - A revocation on one node of five reached all within 2.5 s, and outlasted a kill of all. An authority was replaced under load with no failed call.
-- An undo after 500 random adds and deletes named the same 126 losses from the export and from the backup, and its advice made every balance exact.
+- An undo after 500 random adds and deletes named the same 126 losses from the export and from the backup, and its advice made every balance exact. One of 30,000 keys was exact after a kill amid its writes.
+- None of 118,512 answers to transactions was wrong under kills, pauses, cuts and delays, with TLS and beside nodes of 0.4. Nothing starved with links of 1 or 5 ms.
 - Both releases' packages ran together through an upgrade, with payments, holds, cursors and feeds.
 
 ## Leads
@@ -39,6 +41,7 @@ These were only read, or seen once.
 - The packages tell a chain in `revoked.crt` by the issuer's name, and the nodes by the signature.
 - The packages have no option that names the cluster. An endpoint that has passed to another cluster with the same authority would take their calls.
 - Over HTTP a `request_date` of 0 means no date. Go and the packages refuse it.
+- Coordinators of 0.4 send no tallies, so a mixed cluster chooses how many nodes coordinate by a part of its rate. Over links of 25 ms on busy cores, the first coordinator often moved with no fault.
 - The undo of 0.4's command should still drop an earlier loss against a new cluster, and its import should refuse a new export that has a counter.
 
-Not tried on the fixes: S3, encrypted standbys, wrong monotonic clocks, full disks across the upgrade, and an undo that is killed amid its writes.
+Not tried on the fixes: S3, encrypted standbys, wrong monotonic clocks, and full disks across the upgrade.

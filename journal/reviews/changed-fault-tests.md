@@ -2300,7 +2300,7 @@ Models that wrote none of these read the diffs from a7c05e38. They ran few of th
 | `TestWordOfTheTimeEndsTheConnectionsOfAnExpiredCertificate` | Stricter. It used to require that a connection be kept past its expiry. |
 | The tests of the undo, of cursors and of the packages' retries | Four are stricter, and three as strict. |
 | The tests of transactions, the client's window and the simulator's patience | As strict or stricter, but for the next row. |
-| `TestSpreadingBeginsUnderALastingLoadAndEndsWithIt`, and the client's two tests of rests | Replaced with their mechanism. One reader found that they no longer had a stall, one node, slow rounds or a contended load. |
+| `TestSpreadingBeginsUnderALastingLoadAndEndsWithIt`, and the client's two tests of rests | **Weaker, and mended.** They were replaced with their mechanism, and no longer had a stall, one node, slow rounds or a contended load. `TestNothingSpreadsForAStallNorAmongOneNode`, the long links of `TestNoMoreCoordinatorsAreTriedForABacklogOrASlowRange` and `TestLoadThatGainsNothingBySpreadingMostlyHasOneCoordinator` have those. |
 
 ### A second reading, of all the diffs
 

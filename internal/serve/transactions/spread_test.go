@@ -101,6 +101,35 @@ func TestOneCoordinatorHasALightLoad(t *testing.T) {
 	})
 }
 
+func TestNothingSpreadsForAStallNorAmongOneNode(t *testing.T) {
+	calm, full := sample{rate: 20_000, batch: 399, latency: time.Second / 20}, sample{rate: 20_000, batch: 4000, latency: time.Second}
+	var l ladder
+	for i := range 30 {
+		if l.take(time.Minute+time.Duration(i)*shortestSample, []sample{calm, calm, full}[i%3], 400, 3); l.level > 0 {
+			t.Fatalf("it spreads at sample %d", i)
+		}
+	}
+	alone := newPretend(1, 1, bestAt(1))
+	if alone.offer(100_000, time.Minute, 1); alone.width() != 1 || alone.first.shares(alone.now) {
+		t.Errorf("one node has %d coordinators, or shares its keys", alone.width())
+	}
+}
+
+// Most keys are contended, so the one coordinator that has those sets the pace, and the others only add rounds.
+func TestLoadThatGainsNothingBySpreadingMostlyHasOneCoordinator(t *testing.T) {
+	p := newPretend(1, 18, func(width int) float64 { return 20_000 / (1 + float64(width-1)/10) })
+	p.offer(40_000, time.Minute, 1)
+	spread := 0
+	for range 600 {
+		if p.offer(40_000, window, 1); p.width() > 1 {
+			spread++
+		}
+	}
+	if spread > 60 {
+		t.Errorf("it was spread in %d of 600 windows", spread)
+	}
+}
+
 func TestNextInLineGoesOnWithAsManyCoordinators(t *testing.T) {
 	var s spreader
 	s.follow(time.Minute, 12)
