@@ -291,3 +291,20 @@ func TestNoTimeoutTakesDataThatIsLentOut(t *testing.T) {
 		t.Error("the snapshot was never installed")
 	}
 }
+
+// At a very low rate the chunks go faster than it allows, or the receiver would give up, so the sender runs into debt.
+func TestRaisedRateTakesEffectAtOnce(t *testing.T) {
+	l := newLink(t, 1<<30, 1<<30)
+	s := l.senders[0]
+	fast, slow := s.options, s.options
+	slow.BytesPerSecond = 16 << 10
+	s.SetOptions(slow)
+	l.offer(2, 8000, ForLearner, nil)
+	if l.run(10*time.Second, l.has(2)) {
+		t.Fatal("the low rate held nothing back")
+	}
+	s.SetOptions(fast)
+	if !l.run(stallTimeout, l.has(2)) {
+		t.Errorf("%v after the rate was raised, %d of %d bytes are sent", stallTimeout, l.sent, l.offered)
+	}
+}

@@ -90,8 +90,16 @@ func NewSender(host Host, options SenderOptions) *Sender {
 	return &Sender{host: host, options: options, nextID: options.FirstID}
 }
 
-// SetOptions changes all but FirstID.
-func (s *Sender) SetOptions(options SenderOptions) { s.options = options }
+// SetOptions changes all but FirstID. If the rate rises, the bytes that are still owed are paid for at the new one.
+func (s *Sender) SetOptions(options SenderOptions) {
+	if options.BytesPerSecond > s.options.BytesPerSecond {
+		now, share := s.host.Now(), float64(s.options.BytesPerSecond)/float64(options.BytesPerSecond)
+		for p, until := range s.paidUntil {
+			s.paidUntil[p] = now + time.Duration(float64(max(until-now, 0))*share)
+		}
+	}
+	s.options = options
+}
 
 // Offer queues a snapshot.
 func (s *Sender) Offer(o Offer) {
