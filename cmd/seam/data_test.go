@@ -69,7 +69,15 @@ func testThePast(s shell) {
 		out, _, _ := s.run("get", "past", "--at", "-200ms")
 		return out == "second\n"
 	})
-	s.fails(1, "too old", "get", "past", "--at", "-24h")
+	// A node that has no recent list of the pins serves all the history that it has, in which the key did not exist yet.
+	eventually(s.T, "a read of a day ago was refused", func() bool {
+		_, stderr, code := s.run("get", "past", "--at", "-24h")
+		refused := code == 1 && strings.Contains(stderr, "too old")
+		if !refused && (code != 3 || !strings.Contains(stderr, "not found")) || !strings.HasPrefix(stderr, "seam: ") || strings.Count(stderr, "\n") != 1 {
+			s.Fatalf("a read of a day ago: exit %d with %q", code, stderr)
+		}
+		return refused
+	})
 	s.fails(1, "future", "get", "past", "--at", "2200-01-01T00:00:00Z")
 }
 

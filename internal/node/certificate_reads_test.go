@@ -40,8 +40,7 @@ func TestNodeServesNoDataUntilItHasHeardTheTime(t *testing.T) {
 	put, err := connect(t, s.Endpoints(), s.TLS(certs.Client)).Put(ctx, key, []byte("secret"))
 	must(t, err)
 	past := &pb.RangeRequest{Key: key, Revision: put.Timestamp, Serializable: true}
-	_, err = pb.NewKVClient(dial(t, s.Endpoints()[0], credentials.NewTLS(s.TLS(certs.Client)))).Range(ctx, past)
-	must(t, err)
+	readOnceReached(ctx, t, dial(t, s.Endpoints()[0], credentials.NewTLS(s.TLS(certs.Client))), past)
 	for i := range 3 {
 		s.Kill(i)
 	}
@@ -108,6 +107,21 @@ func TestNodeServesNoDataUntilItHasHeardTheTime(t *testing.T) {
 	if got, err := pb.NewKVClient(conns[certs.Client]).Range(ctx, past); err != nil || len(got.Kvs) != 1 {
 		t.Errorf("once the peers are back, the read got %v: %v", got, err)
 	}
+}
+
+// readOnceReached waits until a node's own replica answers a read of one key. A write is acknowledged before every replica has it.
+func readOnceReached(ctx context.Context, t *testing.T, conn *grpc.ClientConn, past *pb.RangeRequest) {
+	t.Helper()
+	eventually(t, "the node's replica to reach the write", func() bool {
+		got, err := pb.NewKVClient(conn).Range(ctx, past)
+		if status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "has not reached the timestamp") {
+			return false
+		}
+		if err != nil || len(got.Kvs) != 1 {
+			t.Fatalf("the read got %v: %v", got, err)
+		}
+		return true
+	})
 }
 
 // everyMethod lists those of all the services that the program links, so that a new one is tried too.
