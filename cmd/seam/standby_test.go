@@ -290,3 +290,46 @@ func TestStandbyWithTLSIsComparedAndThenGrantsPinsAtEveryNode(t *testing.T) {
 		next.ok("pin", "create", node, "--ttl", "1h", "--endpoints", node)
 	}
 }
+
+func TestAheadIsRefusedOnceAStandbyHasOpenedWithoutIt(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	s.ok("put", "a", "1")
+	at := s.backup(dir).Timestamp
+	forgot, gave := standBy(t, dir, at, func(shell) {}), standBy(t, dir, at, func(shell) {})
+	forgot.ok("open")
+	for range 2 {
+		forgot.fails(1, "--ahead has changed nothing", "open", "--ahead", "10m")
+	}
+	gave.ok("open", "--ahead", "10m")
+	gave.ok("open", "--ahead", "10m")
+	gave.fails(1, "--ahead has changed nothing", "open", "--ahead", "30m")
+}
+
+// Release 0.4 left a whole round uncompared, so the opening needs the full backup's data.
+func TestOpenNamesTheFileThatItsComparisonLacks(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	standby, next := startCluster(t, local.Config{Nodes: 1})
+	dir := t.TempDir()
+	s.ok("put", "a", "1")
+	next.followTo(dir, s.backup(dir).Timestamp)
+	c, err := client.New(client.Config{Endpoints: standby.Endpoints(), Insecure: true})
+	must(t, err)
+	defer c.Close()
+	operator := admin.New(standby.Endpoints(), nil)
+	defer operator.Close()
+	nodes, err := operator.Standby(t.Context(), dir, nil)
+	must(t, err)
+	record, err := nodes.Swap(t.Context(), nil, nil, nil)
+	must(t, err)
+	wholeRound := &seampb.RestoreStep{Phase: seampb.Restoration_LOADED, Backup: record.Backup, Through: record.Aim}
+	must(t, second(c.AskLeader(t.Context(), &seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Restore: wholeRound}})))
+	data, err := filepath.Glob(filepath.Join(dir, "data-*"))
+	must(t, err)
+	for _, path := range data {
+		must(t, os.Remove(path))
+	}
+	next.fails(1, "data-", "open")
+}

@@ -237,7 +237,19 @@ func (s *session) openStandby(ctx context.Context, c *client.Client, o restoreOp
 	}
 	s.warn(later.Doubts)
 	_ = f.nodes.Release(soon, f.Record) // it lapses anyway
+	if err := f.checkReached(); err != nil {
+		return true, err
+	}
 	return true, s.printOpened(ctx, f)
+}
+
+// checkReached fails if the opening began without the time that --ahead asks for. A prompt repeat of one command passes.
+func (f *follower) checkReached() error {
+	const repeatWithin = time.Minute
+	if f.Record.Reached >= min(f.Reached, max(f.Reached-int64(repeatWithin), time.Now().UnixNano())) {
+		return nil
+	}
+	return errors.New(`this cluster is open, but --ahead has changed nothing, since only the first "seam open" sets the time; unless that had it too, discard every checkpoint and revision of the old cluster`)
 }
 
 // catchUp returns once the standby has all that the place had when it was called. It looks there itself, so no clock decides.
@@ -251,6 +263,7 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var failure error // the last since the record moved
 	for movedAt := time.Now(); f.Record.Follows(); {
 		if unproven, err := f.Unproven(ctx); err != nil {
 			return err
@@ -258,13 +271,15 @@ func (f *follower) catchUp(ctx context.Context) error {
 			break
 		}
 		was := f.Record
-		switch err := f.step(ctx); {
+		err := f.step(ctx)
+		failure = cmp.Or(err, failure)
+		switch {
 		case differs(err), ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
 		case !f.Record.At(was):
-			movedAt = time.Now()
+			movedAt, failure = time.Now(), nil
 		case time.Since(movedAt) > openPatience:
-			return cmp.Or(err, fmt.Errorf("one node sees a backup of %s there, and the others do not", clockTime(place.Latest)))
+			return cmp.Or(failure, fmt.Errorf("one node sees a backup of %s there, and the others do not", clockTime(place.Latest)))
 		}
 	}
 	if f.Record.Follows() && f.Record.Through != surveyed { // only now can a loss at the end of the place show

@@ -42,7 +42,7 @@ func (n *Node) takeFolder() error {
 		return fmt.Errorf("the data folder %s is in use by another node", n.cfg.Dir)
 	}
 	n.lock = lock
-	if _, err := n.cfg.FS.Stat(n.path(storeFolder)); err != nil {
+	if !n.hasStore() {
 		n.syncParents(n.cfg.Dir)
 	}
 	n.undeclared = repair.LoadUndeclared(membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir})

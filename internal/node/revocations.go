@@ -14,6 +14,24 @@ import (
 // revocationsFile has every revocation that was ever in force on the node, if need be none. It is beside the store, and so outlasts that.
 const revocationsFile = "revocations.pem"
 
+// markFolder comes before a store is made, and before any start without TLS, so that loadCerts takes neither for release 0.4's.
+// Such a node has no revocation of that release to keep. A full disk does not stop the start.
+func (n *Node) markFolder() error {
+	path := n.path(revocationsFile)
+	if _, err := n.cfg.FS.Stat(path); !errors.Is(err, fs.ErrNotExist) || n.cfg.CertsDir != "" && n.hasStore() {
+		return nil
+	}
+	if err := diskfile.Replace(n.cfg.FS, path, path+".new", nil); err != nil {
+		n.cfg.Logger.Warn("cannot create the file of revocations", "err", err)
+	}
+	return nil
+}
+
+func (n *Node) hasStore() bool {
+	_, err := n.cfg.FS.Stat(n.path(storeFolder))
+	return err == nil
+}
+
 // loadCerts comes before the store opens. A store without the file last ran release 0.4.
 func (n *Node) loadCerts() (*certs.Source, error) {
 	kept, errKept := n.keptRevocations()
@@ -24,8 +42,10 @@ func (n *Node) loadCerts() (*certs.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, noStore := n.cfg.FS.Stat(n.path(storeFolder)); noStore == nil && errors.Is(errKept, fs.ErrNotExist) {
-		source.RevokeChains()
+	if n.hasStore() && errors.Is(errKept, fs.ErrNotExist) {
+		if names := source.RevokeChains(); len(names) > 0 {
+			n.cfg.Logger.Warn("the data folder is of release 0.4, so authorities that follow their holders in revoked.crt stay revoked", "authorities", names)
+		}
 	}
 	return source, nil
 }

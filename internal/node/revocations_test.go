@@ -3,15 +3,20 @@ package node_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/net/certs"
+	"github.com/seamkv/seam/internal/node"
 )
 
 // refuses reports whether a node turns a certificate away at the handshake.
@@ -94,6 +99,31 @@ func TestAuthorityAfterItsHolderStaysRevokedOnlyIfRelease04HadItSo(t *testing.T)
 	must(t, os.Remove(kept))
 	s.Restart(2)
 	eventually(t, "the authority to be revoked as it was", func() bool { return s.refuses(2, other) })
+}
+
+// The start fails for its port, and so shows what a node that is killed before its store opens would leave.
+func TestOnlyAFolderOfRelease04LacksTheFileOfRevocations(t *testing.T) {
+	t.Parallel()
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer taken.Close()
+	certsDir := t.TempDir()
+	must(t, certs.Generate(certsDir, []string{"127.0.0.1"}))
+	for _, test := range []struct{ store, insecure, marked bool }{{false, false, true}, {false, true, true}, {true, true, true}, {true, false, false}} {
+		cfg := node.Config{Dir: t.TempDir(), Listen: taken.Addr().String(), Insecure: test.insecure, Settings: settings.Default()}
+		if !test.insecure {
+			cfg.CertsDir = certsDir
+		}
+		if test.store {
+			must(t, os.Mkdir(filepath.Join(cfg.Dir, "store"), 0o700))
+		}
+		if _, err := node.Start(cfg); !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatalf("%+v: the start gives %v", test, err)
+		}
+		if _, err := os.Stat(filepath.Join(cfg.Dir, "revocations.pem")); (err == nil) != test.marked {
+			t.Errorf("%+v: the file gives %v", test, err)
+		}
+	}
 }
 
 func TestOpenConnectionEndsWithItsCertificate(t *testing.T) {

@@ -23,3 +23,6 @@ That holds only for a bare timestamp. A feed now resumes from [a position](../de
 **The cost.** The new cluster's time may be up to two hours further ahead, also if the place's clock is behind.
 
 **The test.** `TestRestoreGivesOutNoTimeThatTheOldClusterReached`, `TestRestoreGivesOutNoTimeThatTheOldClusterMayHaveReachedSince` and `TestRestoreUndoesAJumpOfTheClocks`.
+
+**Later.** An independent test gave `--ahead` to a standby that was open already. The command exited with 0, and the time stayed, since the ranges take it only as they open.
+It now fails and says so, unless the record has that time from a run within the last minute (`TestAheadIsRefusedOnceAStandbyHasOpenedWithoutIt`).

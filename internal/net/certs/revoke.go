@@ -157,11 +157,17 @@ func (s *Source) Learn(theirs []byte) error {
 }
 
 // RevokeChains is for a node that last ran release 0.4, which took every block of the list for a revocation. None of those may come back.
-func (s *Source) RevokeChains() {
+// It names the authorities that it revokes.
+func (s *Source) RevokeChains() (names []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	own := s.ownChain(s.cert, s.trust)
-	s.adopt(slices.DeleteFunc(slices.Clone(s.list.chains), func(c *x509.Certificate) bool { return sharesKey(own, c) }))
+	chains := slices.DeleteFunc(slices.Clone(s.list.chains), func(c *x509.Certificate) bool { return sharesKey(own, c) })
+	for _, cert := range chains {
+		names = append(names, cert.Subject.CommonName)
+	}
+	s.adopt(chains)
+	return names
 }
 
 // adopt runs under mu.

@@ -302,7 +302,10 @@ func (s *Standby) Open(ctx context.Context, wall int64) error {
 
 func (s *Standby) enterState(ctx context.Context, state seampb.Standby_State) error {
 	next := s.Record.CloneVT()
-	next.State, next.Error, next.Reached = state, "", max(next.Reached, s.Reached)
+	next.State, next.Error = state, ""
+	if s.Record.Follows() { // later, the ranges may have their time already
+		next.Reached = max(next.Reached, s.Reached)
+	}
 	_, err := s.swap(ctx, next, nil)
 	return err
 }
