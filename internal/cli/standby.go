@@ -263,29 +263,41 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var failure error // the last since the record moved
-	for movedAt := time.Now(); f.Record.Follows(); {
+	for stuck := (stall{since: time.Now()}); f.Record.Follows(); {
 		if unproven, err := f.Unproven(ctx); err != nil {
 			return err
 		} else if !unproven && f.Record.Through >= place.Latest {
 			break
 		}
 		was := f.Record
-		err := f.step(ctx)
-		failure = cmp.Or(err, failure)
-		switch {
+		switch err := f.step(ctx); {
 		case differs(err), ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
 		case !f.Record.At(was):
-			movedAt, failure = time.Now(), nil
-		case time.Since(movedAt) > openPatience:
-			return cmp.Or(failure, fmt.Errorf("one node sees a backup of %s there, and the others do not", clockTime(place.Latest)))
+			stuck = stall{since: time.Now()}
+		default:
+			stuck.note(err)
+		}
+		if time.Since(stuck.since) > openPatience {
+			return stuck.cause(place.Latest)
 		}
 	}
 	if f.Record.Follows() && f.Record.Through != surveyed { // only now can a loss at the end of the place show
 		place, err = f.survey(ctx)
 	}
 	return cmp.Or(err, f.CheckFork(place.Fork.Before(f.Record.Through)))
+}
+
+// A stall is a run of steps that have not moved the record. One that finds nothing new does not end the failure of another.
+type stall struct {
+	since   time.Time
+	failure error
+}
+
+func (s *stall) note(err error) { s.failure = cmp.Or(err, s.failure) }
+
+func (s *stall) cause(latest int64) error {
+	return cmp.Or(s.failure, fmt.Errorf("one node sees a backup of %s there, and the others do not", clockTime(latest)))
 }
 
 func (f *follower) survey(ctx context.Context) (backup.Reach, error) {

@@ -16,4 +16,5 @@ A standby that 0.4 has taken through a whole round may differ already. Its range
 **The test.** `TestStandbysOfARewrittenClusterInStorms`, `TestAStandbyThatCannotEqualItsBackupSaysSo`, `TestTheDoubtOfARestoredSalvageReachesAStandby` and `TestStandbyOfAClusterThatIsRestoredOpensOnlyAsItIs`, with eight mutants.
 
 **Later.** An independent test took away the full backup's data before that one comparison. `seam open` rightly refused, but at times blamed the nodes' views of the place.
-Every fourth try looked for a newer full backup, found nothing, and cleared the error. The opening now keeps the last error until the standby moves (`TestOpenNamesTheFileThatItsComparisonLacks`).
+Every fourth try looked for a newer full backup, found nothing, and cleared the error. The opening now keeps the last error until the standby moves (`TestStallKeepsItsCausePastAStepThatFindsNothing`).
+`TestOpenNamesTheFileThatItsComparisonLacks` runs the whole case, but passed three times in three without the fix, since that depends on which try is the last.
