@@ -42,9 +42,10 @@ func (n *Node) takeFolder() error {
 		return fmt.Errorf("the data folder %s is in use by another node", n.cfg.Dir)
 	}
 	n.lock = lock
-	if !n.hasStore() {
+	if !hasStore(n.cfg) {
 		n.syncParents(n.cfg.Dir)
 	}
+	markFolder(n.cfg)
 	n.undeclared = repair.LoadUndeclared(membership.Folder{FS: n.cfg.FS, Dir: n.cfg.Dir})
 	n.fitToDisk()
 	return nil

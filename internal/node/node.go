@@ -132,7 +132,7 @@ func newNode(cfg Config) *Node {
 
 // steps start the node, in order.
 func (n *Node) steps() []func() error {
-	return []func() error{n.takeFolder, n.markFolder, n.listen, n.makeClient, n.makeSystem, n.openUnlessFull, n.serveClients, n.serveHTTP}
+	return []func() error{n.takeFolder, n.listen, n.makeClient, n.makeSystem, n.openUnlessFull, n.serveClients, n.serveHTTP}
 }
 
 func (n *Node) listen() (err error) {

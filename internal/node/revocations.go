@@ -16,19 +16,18 @@ const revocationsFile = "revocations.pem"
 
 // markFolder comes before a store is made, and before any start without TLS, so that loadCerts takes neither for release 0.4's.
 // Such a node has no revocation of that release to keep. A full disk does not stop the start.
-func (n *Node) markFolder() error {
-	path := n.path(revocationsFile)
-	if _, err := n.cfg.FS.Stat(path); !errors.Is(err, fs.ErrNotExist) || n.cfg.CertsDir != "" && n.hasStore() {
-		return nil
+func markFolder(cfg Config) {
+	path := cfg.FS.PathJoin(cfg.Dir, revocationsFile)
+	if _, err := cfg.FS.Stat(path); !errors.Is(err, fs.ErrNotExist) || cfg.CertsDir != "" && hasStore(cfg) {
+		return
 	}
-	if err := diskfile.Replace(n.cfg.FS, path, path+".new", nil); err != nil {
-		n.cfg.Logger.Warn("cannot create the file of revocations", "err", err)
+	if err := diskfile.Replace(cfg.FS, path, path+".new", nil); err != nil {
+		cfg.Logger.Warn("cannot create the file of revocations", "err", err)
 	}
-	return nil
 }
 
-func (n *Node) hasStore() bool {
-	_, err := n.cfg.FS.Stat(n.path(storeFolder))
+func hasStore(cfg Config) bool {
+	_, err := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, storeFolder))
 	return err == nil
 }
 
@@ -42,7 +41,7 @@ func (n *Node) loadCerts() (*certs.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.hasStore() && errors.Is(errKept, fs.ErrNotExist) {
+	if hasStore(n.cfg) && errors.Is(errKept, fs.ErrNotExist) {
 		if names := source.RevokeChains(); len(names) > 0 {
 			n.cfg.Logger.Warn("the data folder is of release 0.4, so authorities that follow their holders in revoked.crt stay revoked", "authorities", names)
 		}
