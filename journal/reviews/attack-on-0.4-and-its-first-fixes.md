@@ -38,7 +38,8 @@ These were only read, or seen once.
 - A standby looks for a rival only an hour back. At an opening, one node's stale view of the place may hide another's report of a lost manifest.
 - A job that is paused on copied folders has no owner, so that cluster never sees that it is replaced.
 - A node takes any revocation from a peer, unverified and for good. The checks of the list are quadratic, and were not tried with 10,000 entries.
-- The packages tell a chain in `revoked.crt` by the issuer's name, and the nodes by the signature.
+- The packages tell a chain in `revoked.crt` by the issuer's name, and the nodes by the signature. Nor do the packages refuse a node's certificate that a holder has signed, if your own authority let that holder sign.
+- The cluster remembers 32 folders of archives, and not by last use. So 32 new ones push out one that is in daily use, until its next run.
 - The packages have no option that names the cluster. An endpoint that has passed to another cluster with the same authority would take their calls.
 - Over HTTP a `request_date` of 0 means no date. Go and the packages refuse it.
 - Coordinators of 0.4 send no tallies, so a mixed cluster chooses how many nodes coordinate by a part of its rate. Over links of 25 ms on busy cores, the first coordinator often moved with no fault.
