@@ -704,5 +704,4 @@ Some of these were limits that the manual or the journal had admitted.
 - [Brief pauses of a minority fail transfers](brief-pauses-fail-transfers.md)
 - [Over long links, trials of more coordinators failed payments beside spans](bug-spreading-beside-spans.md)
 - [The oracle ordered a scan against a span delete that had deleted nothing](oracle-scan-beside-an-idle-span-delete.md)
-- [A node that restarted amid a refill was not ready until its snapshots had come](refill-kept-a-node-unready.md)
 - [A raised `snapshot.rate` took effect late](raised-snapshot-rate-waits.md)

@@ -7,4 +7,9 @@ A new rate left it as it was, and each chunk still waited 2.5 s. An operator who
 
 **The fix.** When the rate rises, what is owed is paid for at the new rate. `TestRaisedRateTakesEffectAtOnce` fails without that.
 
-**A wrong guess.** That run failed for [another reason](refill-kept-a-node-unready.md). At first the scenario was blamed, and made to reset the rate for a node that was due a copy. That would have hidden the other bug, so it was undone.
+## The scenario was wrong too
+
+It failed because a node that had lost power was not ready within 30 s. That node was the learner of two ranges whose copies queued behind two others on one sender, which is 48 s at the script's rate.
+A restarted node is ready only once it [has been filled with every range that names it](f47-ready-too-soon.md#what-it-cost). Passing over such ranges was built in 9ce5f147, and taken out again: they had two voters, so the next reboot would have stopped them.
+
+The limit is still 30 s, the dead node stays down, and every range must serve at the low rate. If the node is not ready after 15 s, and only if it is then a learner, the script now resets the rate.

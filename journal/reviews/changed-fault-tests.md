@@ -2335,3 +2335,13 @@ The other tests that it read were as strict or stricter, or went with their code
 
 The oracle [took a span delete that found nothing for a change](../bugs/oracle-scan-beside-an-idle-span-delete.md). Two fixes were written at once, and the second reader compared them.
 2096c86f was **weaker** than it had to be, since it excused a key that a write in doubt may have made live. It was taken out. 77922b83 excuses only an order that no value can show, and stays.
+
+### Three tests that failed in CI
+
+A model that had not changed them read these.
+
+| test | verdict |
+| --- | --- |
+| The scenario `second-failure` | As strict, wherever it could be met. It [asked for a refill in 30 s that took 48](../bugs/raised-snapshot-rate-waits.md#the-scenario-was-wrong-too) at its own rate. It now raises the rate after 15 s, only if the node is a learner, and keeps its limit. |
+| `TestDataCommands/the_past` | As strict. A read of a day ago must still be refused. Until a new node has polled the pins, it may give the true answer, and no other. |
+| `TestNodeServesNoDataUntilItHasHeardTheTime` | Stricter. Its set-up waits for the follower to have the write, and now checks that the read finds it. |

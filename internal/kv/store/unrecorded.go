@@ -45,7 +45,7 @@ func (s *Store) recordedAt(key []byte) (end []byte, ok bool) {
 	return desc.GetEnd(), desc != nil && desc.OnStore(s.env.Store) == nil
 }
 
-// UnrecordedAsFarAsKnown is Unrecorded, but for the keys of which the directory knows no range, or one that is yet to fill a learner here. It is for
+// UnrecordedAsFarAsKnown is Unrecorded, but for the keys of which the directory knows no range. It is for
 // readiness alone, since it rises again if such a range turns out to have a voter here.
 func (s *Store) UnrecordedAsFarAsKnown() int {
 	s.unrecorded.mu.Lock()
@@ -58,10 +58,6 @@ func (s *Store) UnrecordedAsFarAsKnown() int {
 	return rest.count(func(key []byte) (end []byte, ok bool) {
 		if gaps.advanceTo(key) {
 			return gaps[0].End, true
-		}
-		r, desc := s.index.holder(key), s.env.Directory.Lookup(key).GetRange()
-		if desc != nil && desc.OnStore(s.env.Store).GetLearner() && (r == nil || !r.View().State.HasData()) {
-			return desc.End, true
 		}
 		return s.recordedAt(key)
 	})

@@ -7,21 +7,18 @@ import (
 	"github.com/seamkv/seam/internal/cluster/directory"
 )
 
-// The keys are cut in six. Each part is a gap, a range elsewhere, one that has a voter here, or one whose learner here awaits its snapshot, in every way.
+// The keys are cut in six. Each part is a gap, a range elsewhere, or one that has a voter here, in every way.
 func TestReadinessPassesOverAnyGaps(t *testing.T) {
-	const gap, elsewhere, here, learning, kinds = 0, 1, 2, 3, 4
+	const gap, elsewhere, here, kinds = 0, 1, 2, 3
 	bounds := [][]byte{nil, {'b'}, {'d'}, {'f'}, {'h'}, {'j'}, nil}
 	parts := len(bounds) - 1
-	for layout := range 4096 {
+	for layout := range 729 {
 		s, last := new(Store), -1
 		s.index.init()
 		s.env.Store, s.env.Directory = here, directory.New()
 		for i, rest := 0, layout; i < parts; i, rest = i+1, rest/kinds {
 			if kind := rest % kinds; kind != gap {
 				members := []*seampb.Member{{Store: uint64(kind), Replica: 1}}
-				if kind == learning {
-					members = append(members, &seampb.Member{Store: here, Replica: 2, Learner: true})
-				}
 				s.env.Directory.Learn(&seampb.Route{Range: &seampb.Descriptor{Id: uint64(i + 1), Generation: 1, Start: bounds[i], End: bounds[i+1], Members: members}})
 				if kind == here {
 					last = i

@@ -46,7 +46,7 @@ type Store interface {
 	Stalled() bool
 	// Unrecorded counts the voters whose ranges have yet to record that the store restarted.
 	Unrecorded() int
-	// UnrecordedAsFarAsKnown does not count the ranges that the directory lacks, nor empty learners.
+	// UnrecordedAsFarAsKnown does not count the ranges that the directory lacks.
 	UnrecordedAsFarAsKnown() int
 	// Inspect fills in all but the address and the latencies.
 	Inspect(*seampb.InspectRequest) (*seampb.InspectResponse, error)

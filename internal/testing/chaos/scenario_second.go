@@ -47,6 +47,23 @@ func (r *run) stop(n *local.Node) error {
 
 func (r *run) powerOn(n *local.Node) error { return errors.Join(r.reboot(n), r.start(n)) }
 
+// awaitReadyInRefill gives a restarted node recoveryLimit to get ready. It is not ready until it has the copies that it is due,
+// and at the script's snapshot.rate those may queue for longer. So the rate is reset half-way, but only if the node is due one.
+func (r *run) awaitReadyInRefill(n *local.Node) error {
+	ctx, cancel := context.WithTimeout(r.ctx, recoveryLimit)
+	defer cancel()
+	if await(ctx, recoveryLimit/2, n.WaitReady) == nil {
+		return nil
+	}
+	var ranges []placed
+	err := await(ctx, recoveryLimit, func(ctx context.Context) error { return r.seam(ctx, &ranges, "range", "list") })
+	if slices.ContainsFunc(ranges, func(rg placed) bool { return slices.Contains(rg.Learners, n.Addr) }) {
+		r.note("%v is due a copy: reset snapshot.rate", n)
+		err = r.insistOn("config", "reset", "snapshot.rate")
+	}
+	return errors.Join(err, await(ctx, recoveryLimit, n.WaitReady))
+}
+
 // addBallast makes some ranges that are large enough to heed snapshot.rate, and do not compress. The checker does not look at them.
 func (r *run) addBallast(ranges int) error {
 	const keys = 6
@@ -84,7 +101,7 @@ func secondFailureScript() Script {
 				var status struct{ Unavailable int }
 				err := r.seam(ctx, &status, "status", "--endpoints", b.Addr)
 				return errors.Join(err, expect(status.Unavailable == 0, "%d ranges are unavailable", status.Unavailable))
-			}), await(r.ctx, recoveryLimit, b.WaitReady))
+			}), r.awaitReadyInRefill(b))
 			r.measure("%s: every range served %v after it began", f.name, rounded(r.now()-began))
 			if err = errors.Join(err, r.heal(), r.insistOn("config", "reset", "snapshot.rate", "node.dead-after"), r.awaitWhole()); err != nil {
 				return fmt.Errorf("%s: %w", f.name, err)
