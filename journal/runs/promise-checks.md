@@ -1948,3 +1948,41 @@ The list gained P488 to P490, and P14, P150, P172, P290, P304 and P482 were brou
 | R42 | It did not say that a restore, too, judges an unreadable manifest by its name. |
 | R60 | It left out that a transaction with a span, or a very large one, takes no add lock. |
 | R62 | It said that the key with an overdue lock gets no further add lock. In fact no add lock joins another anywhere in that range. |
+
+## The twenty-sixth check
+
+This followed the first fixes after 0.4: 19 runs, of which 17 passed, three at a time on four cores each of a crowded machine, built without a profile.
+None showed a lost write or a wrong answer, but the record of the failed `cards` was never judged.
+
+The runs named "history" use an independent recorder and checker, which keeps no seed. The others are from the script. Operations are the recorded ones, plus those that were replayed. 18d26950 has the code of 9160d744.
+
+| commit | run | seed | operations | verdict |
+| --- | --- | --- | --- | --- |
+| 88680861 | `standby` | 9111486 | 37 | passed |
+| 88680861 | `salvage-two-of-five` | 914142894 | 28 | passed |
+| 88680861 | history, five nodes, spread | random | 49,790 | passed |
+| 88680861 | `power` | 690907548 | 17,334 + 36,022 | passed |
+| 88680861 | `restored-spread` | 899563024 | 6,491 + 22,951 | passed |
+| 88680861 | history, late packets, one wrong clock, spread | random | 35,247 | **failed** |
+| 88680861 | history, power cuts, a standby | random | 66,037 | passed |
+| 88680861 | `cards` | 803254536 | not counted | **failed** |
+| 88680861 | `feed` | 994982853 | 37 | passed |
+| 88680861 | `every-fault` | 659303506 | 247,810 | passed |
+| 88680861 | `upgrade` | 631420903 | 103,751 | passed |
+| 9160d744 | `cards`, the same seed | 803254536 | 142,748 | passed |
+| 88680861 | `backup` | 825598323 | 37 | passed |
+| 9160d744 | `every-fault-spread`, for 90 s | 380320365 | 237,645 | passed |
+| 9160d744 | `standby-encrypted` | 42917122 | 37 | passed |
+| 9160d744 | `bank-spread` | 362600332 | 26,856 | passed |
+| 9160d744 | history, five nodes, late packets, one wrong clock, spread | random | 42,925 | passed |
+| 18d26950 | `stranded-spread` | 787890581 | 5,787 + 27,348 | passed |
+| 18d26950 | history, a standby, spread | random | 52,902 | passed |
+
+**`cards` failed with 17 ranges unavailable, and the cause is not proved.** One node was wiped, and all four were killed 0.6 s later. Another then found its sync counter gone, which the script had not cleared.
+So it counted as a power cut beside a lost disk, and its ranges waited, as [the guarantees](../../docs/guarantees.md#when-a-range-is-available) say. The run was ended at its time limit, before its record was judged.
+Probably another cluster removed the counter: its folder is named for the port, and clusters in separate network namespaces shared one `/dev/shm`. The seed passed once more with no change to that.
+
+**One history run failed the checker's rule for the age of a commit time.** Just after all three nodes restarted, one with its clock 700 ms behind, a transaction with a deadline was dated 277 ms before it was sent. The checker allows 100 ms.
+It was sent 9 ms before its deadline, so it was no late capture, and every other check held. It looks like the known `time-lost-in-a-restart`, but that was not traced.
+
+The other runs of the script were not made, and neither the packages nor TLS were driven.
