@@ -29,7 +29,8 @@ func TestArchiveGoesToS3AndComesBackAsAnExport(t *testing.T) {
 	s.fails(2, "required", "archive", "--to", to)
 	s.fails(2, "not supported", "archive", "--prefix", "j/", "--to", "gs://bucket")
 	s.fails(1, "nothing has been archived", "archive", "cat", "--from", to)
-	for lists, why := range map[bool]string{false: "whether it is encrypted", true: "does not give back"} {
+	for i, why := range []string{"whether it is encrypted", "does not give back"} { // in this order, since the second marks the place
+		lists := i == 1
 		server.Fail(func(r *http.Request) fakes3.Fault {
 			if r.Method == http.MethodGet && !(lists && r.URL.Query().Has("prefix")) {
 				return fakes3.Denied
