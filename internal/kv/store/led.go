@@ -10,14 +10,17 @@ import (
 )
 
 // LedKey returns a key of some range in which the store can commit. That is the last one if it will do, unless the
-// caller would move on. Otherwise it is the start of the next such range, going round. One that needs a hung or full disk is a last resort.
+// caller would move on. Otherwise it is the start of the next such range, going round. One that needs a hung or full disk, or that a restore has closed, is a last resort.
 // The first range goes before all others while it has five voters.
 func (s *Store) LedKey(last []byte, moveOn bool) (key []byte, ok bool) {
 	if first := s.index.holder(nil); first != nil && !moveOn && first != s.index.holder(last) && s.canCommit(first) &&
 		first.View().Members.Voters().Len() >= placement.MostReplicas && s.hasHealthyMajority(first) {
 		return nil, true
 	}
-	if key, ok = s.index.nextKey(last, moveOn, func(r *replica.Replica) bool { return s.canCommit(r) && s.hasHealthyMajority(r) }); ok {
+	good := func(r *replica.Replica) bool {
+		return s.canCommit(r) && s.hasHealthyMajority(r) && !r.View().RangeState.Restoring()
+	}
+	if key, ok = s.index.nextKey(last, moveOn, good); ok {
 		return key, true
 	}
 	return s.index.nextKey(last, moveOn, s.canCommit)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/api/apipb"
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/testing/bystep"
 	"github.com/seamkv/seam/internal/testing/testcluster"
 )
@@ -31,4 +32,15 @@ func TestTransactionThatWaitsDoesNotHideTheOutcomesOfItsBatch(t *testing.T) {
 			t.Fatalf("the batch got %v, %v", got, err)
 		}
 	}
+}
+
+// The first range is the usual home of a node's session.
+func TestClosedRangeIsNoHomeForTheTransactionsOfOpenOnes(t *testing.T) {
+	c := start(t, testcluster.Config{Nodes: 1})
+	must(t, c.client().Split(t.Context(), []byte("m")))
+	c.ask(&seampb.Request{RangeOp: &seampb.RangeOp{Kind: seampb.RangeOp_RESTORE, Key: []byte("a"), Restore: &seampb.RestoreStep{Phase: seampb.Restoration_CLOSED}}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := c.client().Commit(ctx, client.NewTxn().Put([]byte("x"), nil).Put([]byte("y"), nil))
+	must(t, err)
 }
