@@ -2345,3 +2345,6 @@ A model that had not changed them read these.
 | The scenario `second-failure` | As strict, wherever it could be met. It [asked for a refill in 30 s that took 48](../bugs/raised-snapshot-rate-waits.md#the-scenario-was-wrong-too) at its own rate. It now raises the rate after 15 s, only if the node is a learner, and keeps its limit. |
 | `TestDataCommands/the_past` | As strict. A read of a day ago must still be refused. Until a new node has polled the pins, it may give the true answer, and no other. |
 | `TestNodeServesNoDataUntilItHasHeardTheTime` | Stricter. Its set-up waits for the follower to have the write, and now checks that the read finds it. |
+
+`TestSilentClientWithACallOpenIsDroppedSooner` failed once in a later run. The reader notes that a client was heard only after it has started the call, which can fall amid the test's three keepalives.
+The test now allows for one such note, and requires the drop at the second silence in a row, by the connection's own count. No second reader has seen that change.

@@ -335,11 +335,15 @@ func TestSilentClientWithACallOpenIsDroppedSooner(t *testing.T) {
 	p := f.peer()
 	p.call(1, "Hold", "")
 	call := <-f.held
-	for range 3 { // it was heard, is pinged, and has not answered
+	// It was heard, is pinged, and has not answered. The reader notes the call only after starting it, which may begin that again.
+	for range 2 * 3 {
 		call.c.keepAlive()
 	}
-	if call.c.ctx.Err() == nil {
-		t.Error("its connection was kept")
+	call.c.mu.Lock()
+	silences := call.c.silences
+	call.c.mu.Unlock()
+	if call.c.ctx.Err() == nil || silences > 1 {
+		t.Errorf("its connection was kept through %d silences", silences)
 	}
 	call.Reply([]byte{}, nil)
 }
