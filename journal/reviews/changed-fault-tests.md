@@ -2348,3 +2348,5 @@ A model that had not changed them read these.
 
 `TestSilentClientWithACallOpenIsDroppedSooner` failed once in a later run. The reader notes that a client was heard only after it has started the call, which can fall amid the test's three keepalives.
 The test now allows for one such note, and requires the drop at the second silence in a row, by the connection's own count. No second reader has seen that change.
+
+The readers also judged these scripts. `damageFiles` in `scenario_disk.go` is as strict, since byte 5000 is in a frame again. `dying.go` and `run.go` are stricter, since the oldest build and mixed clusters now spread too. No verdict names the two changed lines of `scenario.go`.
