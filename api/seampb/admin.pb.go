@@ -108,6 +108,8 @@ const (
 	Trouble_IN_DOUBT Trouble_Kind = 110
 	// They are WAITING, and have yet to record their own store's restart.
 	Trouble_RESTARTED Trouble_Kind = 170
+	// From leaders: they answer no reads until their data has been compared with other replicas'.
+	Trouble_WITHHOLDING Trouble_Kind = 11
 )
 
 // Enum value maps for Trouble_Kind.
@@ -126,21 +128,23 @@ var (
 		10:  "NO_COPY",
 		110: "IN_DOUBT",
 		170: "RESTARTED",
+		11:  "WITHHOLDING",
 	}
 	Trouble_Kind_value = map[string]int32{
-		"LEADERLESS": 0,
-		"WAITING":    1,
-		"HALTED":     2,
-		"DIVERGED":   3,
-		"BEHIND":     4,
-		"STALLED":    5,
-		"FROZEN":     6,
-		"FULL":       7,
-		"DISPUTED":   8,
-		"REFUSING":   9,
-		"NO_COPY":    10,
-		"IN_DOUBT":   110,
-		"RESTARTED":  170,
+		"LEADERLESS":  0,
+		"WAITING":     1,
+		"HALTED":      2,
+		"DIVERGED":    3,
+		"BEHIND":      4,
+		"STALLED":     5,
+		"FROZEN":      6,
+		"FULL":        7,
+		"DISPUTED":    8,
+		"REFUSING":    9,
+		"NO_COPY":     10,
+		"IN_DOUBT":    110,
+		"RESTARTED":   170,
+		"WITHHOLDING": 11,
 	}
 )
 
@@ -665,8 +669,11 @@ type Trouble struct {
 	Other uint64                 `protobuf:"varint,2,opt,name=other,proto3" json:"other,omitempty"`
 	// In order.
 	Ranges []uint64 `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	// STALLED and REFUSING: in which term. The store may lead again before the end of its trouble is gossiped.
-	Term          uint64 `protobuf:"varint,80,opt,name=term,proto3" json:"term,omitempty"`
+	// From a leader: in which term. Another may lead, or this one again, before the end of its trouble is gossiped.
+	// Release 0.4 gives it only for STALLED and REFUSING.
+	Term uint64 `protobuf:"varint,80,opt,name=term,proto3" json:"term,omitempty"`
+	// The one range that it names stands for so many more, which have the same voters and higher IDs. It needs version 5.
+	Alike         uint32 `protobuf:"varint,4,opt,name=alike,proto3" json:"alike,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +732,13 @@ func (x *Trouble) GetRanges() []uint64 {
 func (x *Trouble) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Trouble) GetAlike() uint32 {
+	if x != nil {
+		return x.Alike
 	}
 	return 0
 }
@@ -2244,12 +2258,13 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x04FULL\x10\x01\x12\x14\n" +
 	"\x10UNDER_REPLICATED\x10\x02\x12\x10\n" +
 	"\fBADLY_SPREAD\x10\x03\x12\f\n" +
-	"\bIN_DOUBT\x10\x04\"\xac\x02\n" +
+	"\bIN_DOUBT\x10\x04\"\xd3\x02\n" +
 	"\aTrouble\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.seam.v1.Trouble.KindR\x04kind\x12\x14\n" +
 	"\x05other\x18\x02 \x01(\x04R\x05other\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\x12\x12\n" +
-	"\x04term\x18P \x01(\x04R\x04term\"\xb3\x01\n" +
+	"\x04term\x18P \x01(\x04R\x04term\x12\x14\n" +
+	"\x05alike\x18\x04 \x01(\rR\x05alike\"\xc4\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"LEADERLESS\x10\x00\x12\v\n" +
@@ -2268,7 +2283,8 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\aNO_COPY\x10\n" +
 	"\x12\f\n" +
 	"\bIN_DOUBT\x10n\x12\x0e\n" +
-	"\tRESTARTED\x10\xaa\x01\"\xf9\a\n" +
+	"\tRESTARTED\x10\xaa\x01\x12\x0f\n" +
+	"\vWITHHOLDING\x10\v\"\xf9\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +

@@ -159,6 +159,7 @@ func (m *Trouble) CloneVT() *Trouble {
 	r.Kind = m.Kind
 	r.Other = m.Other
 	r.Term = m.Term
+	r.Alike = m.Alike
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -846,6 +847,9 @@ func (this *Trouble) EqualVT(that *Trouble) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Alike != that.Alike {
+		return false
 	}
 	if this.Term != that.Term {
 		return false
@@ -1954,6 +1958,11 @@ func (m *Trouble) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Alike != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Alike))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Ranges) > 0 {
 		var pksize2 int
@@ -3603,6 +3612,9 @@ func (m *Trouble) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Alike != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Alike))
+	}
 	if m.Term != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
@@ -5150,6 +5162,25 @@ func (m *Trouble) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ranges", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alike", wireType)
+			}
+			m.Alike = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Alike |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 80:
 			if wireType != 0 {
@@ -9731,6 +9762,25 @@ func (m *Trouble) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ranges", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alike", wireType)
+			}
+			m.Alike = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Alike |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 80:
 			if wireType != 0 {

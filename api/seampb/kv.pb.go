@@ -2774,7 +2774,9 @@ type ReplicaInfo struct {
 	// It has been asked to keep a copy of its data, which is in doubt, and cannot.
 	NoCopy bool `protobuf:"varint,81,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
 	// It answers a request ID that has no record with "outcome unknown".
-	InDoubt       bool `protobuf:"varint,110,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,110,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// It answers no reads until its data has been compared with other replicas'.
+	Withholding   bool `protobuf:"varint,82,opt,name=withholding,proto3" json:"withholding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2994,6 +2996,13 @@ func (x *ReplicaInfo) GetNoCopy() bool {
 func (x *ReplicaInfo) GetInDoubt() bool {
 	if x != nil {
 		return x.InDoubt
+	}
+	return false
+}
+
+func (x *ReplicaInfo) GetWithholding() bool {
+	if x != nil {
+		return x.Withholding
 	}
 	return false
 }
@@ -3869,7 +3878,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05Route\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.seam.v1.DescriptorR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc6\x06\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe8\x06\n" +
 	"\vReplicaInfo\x12$\n" +
 	"\x05route\x18\x01 \x01(\v2\x0e.seam.v1.RouteR\x05route\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -3903,7 +3912,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\bcomplete\x18@ \x01(\x10R\bcomplete\x12\x1a\n" +
 	"\btimeouts\x18P \x01(\x04R\btimeouts\x12\x17\n" +
 	"\ano_copy\x18Q \x01(\bR\x06noCopy\x12\x19\n" +
-	"\bin_doubt\x18n \x01(\bR\ainDoubtJ\x04\bF\x10G\"\xce\x02\n" +
+	"\bin_doubt\x18n \x01(\bR\ainDoubt\x12 \n" +
+	"\vwithholding\x18R \x01(\bR\vwithholdingJ\x04\bF\x10G\"\xce\x02\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +

@@ -673,6 +673,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.Timeouts = m.Timeouts
 	r.NoCopy = m.NoCopy
 	r.InDoubt = m.InDoubt
+	r.Withholding = m.Withholding
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1947,6 +1948,9 @@ func (this *ReplicaInfo) EqualVT(that *ReplicaInfo) bool {
 		return false
 	}
 	if this.NoCopy != that.NoCopy {
+		return false
+	}
+	if this.Withholding != that.Withholding {
 		return false
 	}
 	if len(this.OldDisks) != len(that.OldDisks) {
@@ -4472,6 +4476,18 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Withholding {
+		i--
+		if m.Withholding {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.NoCopy {
 		i--
 		if m.NoCopy {
@@ -6178,6 +6194,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timeouts))
 	}
 	if m.NoCopy {
+		n += 3
+	}
+	if m.Withholding {
 		n += 3
 	}
 	if len(m.OldDisks) > 0 {
@@ -12290,6 +12309,26 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoCopy = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withholding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withholding = bool(v != 0)
 		case 90:
 			if wireType == 0 {
 				var v uint64
@@ -19733,6 +19772,26 @@ func (m *ReplicaInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NoCopy = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withholding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withholding = bool(v != 0)
 		case 90:
 			if wireType == 0 {
 				var v uint64

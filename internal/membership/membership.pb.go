@@ -471,8 +471,7 @@ type Usage struct {
 	OwnSettings []string `protobuf:"bytes,140,rep,name=own_settings,json=ownSettings,proto3" json:"own_settings,omitempty"`
 	// The store's clock, if committed timestamps hold that ahead of the wall clocks.
 	ClockFloor int64 `protobuf:"fixed64,50,opt,name=clock_floor,json=clockFloor,proto3" json:"clock_floor,omitempty"`
-	// Each replica is named a few times at most, so all stores' lists together are
-	// no longer than the directory.
+	// From version 5 on they are abridged, and do not grow with the store's replicas.
 	Troubles []*seampb.Trouble `protobuf:"bytes,30,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// The store's disk has stopped answering.
 	Stalled bool `protobuf:"varint,31,opt,name=stalled,proto3" json:"stalled,omitempty"`

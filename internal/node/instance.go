@@ -255,7 +255,7 @@ func (in *instance) facts() *membership.Facts {
 		ReplicasOfFive: uint32(stats.ReplicasOfFive), LeadersOfFive: uint32(stats.LeadersOfFive), ZonedLeaders: uint32(stats.ZonedLeaders),
 		Load: uint32(math.Round(stats.Load)), Waiting: uint32(stats.Waiting),
 		Slowness: in.store.Slowness(), Missed: in.store.Missed(), ClockFloor: in.store.ClockFloor(),
-		Troubles: in.troubles.get(in.store), Stalled: in.store.Stalled(), Syncs: in.store.Syncs(),
+		Troubles: in.troubles.get(in.store, in.version()), Stalled: in.store.Stalled(), Syncs: in.store.Syncs(),
 		Overloaded: in.n.server.Overloaded(), OwnSettings: in.n.cfg.Settings.Given(), HistoryBytes: stats.HistoryBytes, LaggingFeed: in.n.laggingFeed(),
 	}
 	usage.Kept, usage.KeptBytes = in.n.kept().paths, in.n.kept().bytes

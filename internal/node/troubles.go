@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/ops/health"
 )
@@ -23,13 +24,16 @@ type troubles struct {
 const longestUnwatched, ailingPause = 2 * time.Second, 20 * time.Microsecond
 
 // get is called by one goroutine at a time.
-func (t *troubles) get(s *store.Running) []*seampb.Trouble {
-	if began := time.Now(); began.After(t.nextAt) {
+func (t *troubles) get(s *store.Running, cluster version.Version) []*seampb.Trouble {
+	if began := time.Now(); began.After(t.nextAt) && !s.Waking() {
 		if t.epoch.IsZero() {
 			t.epoch = began
 		}
 		ailing := s.Ailing()
 		t.latest, t.waitingFor, t.oldDisks = t.watch.Look(began.Sub(t.epoch), s.ID(), ailing), nil, nil
+		if cluster >= version.Five {
+			t.latest = health.Abridge(t.latest, ailing)
+		}
 		for _, info := range ailing {
 			t.waitingFor, t.oldDisks = addNew(t.waitingFor, info.WaitingFor), addNew(t.oldDisks, info.OldDisks)
 		}

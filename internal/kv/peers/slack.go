@@ -65,7 +65,7 @@ func (t *Table) NoteDelay(d time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now-t.lastTick > timeout {
-		t.lonePause = t.resumedAt == 0 || t.lastTick > t.resumedAt+pausesApart
+		t.lonePause = t.rested()
 		if t.resumedAt = now; t.lonePause {
 			t.expectRush()
 		}
@@ -74,6 +74,21 @@ func (t *Table) NoteDelay(d time.Duration) {
 		t.delay.raise(min(d, maxDelay) - usualDelay)
 	}
 }
+
+// Waking reports whether this store has only just come out of a pause, and may have yet to see to what that held up.
+// One that pauses again and again is not excused.
+func (t *Table) Waking() bool {
+	now := t.clock.source.Mono()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now-t.lastTick > timeout {
+		return t.rested()
+	}
+	return t.lonePause && now <= t.resumedAt+pauseEchoes
+}
+
+// rested reports whether no pause had ended shortly before the last tick.
+func (t *Table) rested() bool { return t.resumedAt == 0 || t.lastTick > t.resumedAt+pausesApart }
 
 // Slack is how much longer than usual to wait for a store, which may be this one.
 func (t *Table) Slack(store uint64) time.Duration {

@@ -167,12 +167,16 @@ func (r *Replica) MayAil() bool {
 	switch v := r.View(); {
 	case v.State >= lifecycle.Destroyed:
 		return false
-	case v.State != lifecycle.Live, !v.Trusted, v.Leader == 0, v.Halted != "", !v.Roll.Open, v.Recall.InDoubt():
+	case v.State != lifecycle.Live, !v.Trusted, v.Leader == 0, v.Halted != "", !v.Roll.Open, v.Recall.InDoubt(), r.withholding(v):
 		return true
 	default:
 		wait := r.raft.Tally().Wait()
 		return len(wait.Stores)+len(wait.OldDisks) > 0 || r.requests.Timeouts() > 0 || r.checker.NoCopy() || v.Leader == r.env.Store && !r.raft.Replicator().Sound(v.Applied())
 	}
+}
+
+func (r *Replica) withholding(v *lifecycle.View) bool {
+	return v.Contested || v.State.HasData() && r.env.Inherited.Overlaps(v.Span)
 }
 
 func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
@@ -185,7 +189,7 @@ func (r *Replica) info(v *lifecycle.View) *seampb.ReplicaInfo {
 	info.LastTerm, info.LastIndex = r.raft.Log().End()
 	info.LoggedMemberChanges = v.LoggedMemberChanges
 	info.LoggedRange = v.LoggedRange
-	info.InDoubt = v.Recall.InDoubt()
+	info.InDoubt, info.Withholding = v.Recall.InDoubt(), r.withholding(v)
 	info.Complete = v.Locks.Resolved(v.Closed())
 	if v.Leader == r.env.Store {
 		r.raft.Replicator().Describe(info)

@@ -30,34 +30,6 @@ func (n *Node) listed() bool {
 	return n.Replicas > 0 || n.State != seampb.NodeStatus_GONE && !n.Displaced && n.Addr != ""
 }
 
-// others returns the other stores of a kind of trouble that the store has with a range.
-func (n *Node) others(kind seampb.Trouble_Kind, rangeID uint64) (stores []uint64) {
-	for _, t := range n.Troubles {
-		if t.Kind != kind {
-			continue
-		}
-		if _, found := slices.BinarySearch(t.Ranges, rangeID); found {
-			stores = append(stores, t.Other)
-		}
-	}
-	return stores
-}
-
-func (n *Node) has(kind seampb.Trouble_Kind, rangeID uint64) bool {
-	return len(n.others(kind, rangeID)) > 0
-}
-
-// hasIn reports whether the store has a kind of trouble as leader in the route's term.
-func (n *Node) hasIn(kind seampb.Trouble_Kind, route *seampb.Route) bool {
-	return slices.ContainsFunc(n.Troubles, func(t *seampb.Trouble) bool {
-		if t.Kind != kind || t.Term < route.Term {
-			return false
-		}
-		_, found := slices.BinarySearch(t.Ranges, route.Range.Id)
-		return found
-	})
-}
-
 type judge struct {
 	*seampb.StatusResponse
 	nodes   map[uint64]*Node
@@ -68,8 +40,9 @@ type judge struct {
 	// shrunk is set if the cluster once had enough nodes for three replicas, and has no more.
 	shrunk   bool
 	findings map[finding]*seampb.Finding
-	// ranges is how many the one that is being judged stands for.
-	ranges uint32
+	// ranges is how many the one that is being judged stands for, and ailments is what its stores say of it.
+	ranges   uint32
+	ailments ailments
 }
 
 type finding struct {
@@ -93,14 +66,8 @@ func (c *Census) Judge(nodes []*Node, cluster *placement.Cluster) *seampb.Status
 		StatusResponse: new(seampb.StatusResponse), ranges: 1,
 		nodes: make(map[uint64]*Node, len(nodes)), cluster: cluster, asked: c.asked, findings: map[finding]*seampb.Finding{},
 	}
-	named := map[uint64]bool{}
 	for _, n := range nodes {
 		j.nodes[n.Store] = n
-		for _, t := range n.Troubles {
-			for _, id := range t.Ranges {
-				named[id] = true
-			}
-		}
 	}
 	for _, k := range c.kinds {
 		count := uint32(len(k.routes))
@@ -120,15 +87,16 @@ func (c *Census) Judge(nodes []*Node, cluster *placement.Cluster) *seampb.Status
 		}
 	}
 	var delegates []delegate
+	named := reportsByRange(nodes)
 	for _, k := range c.kinds {
 		if !j.sound(k) {
 			delegates = append(delegates, k.delegates(named)...)
 		}
 	}
 	slices.SortFunc(delegates, byID)
-	for _, d := range delegates {
-		j.ranges = d.ranges
-		j.judgeRange(d.Route)
+	for part := range apportion(delegates, named) {
+		j.ranges, j.ailments = part.ranges, part.ailments
+		j.judgeRange(part.Route, part.example)
 	}
 	slices.SortStableFunc(j.Findings, func(a, b *seampb.Finding) int {
 		return cmp.Or(cmp.Compare(a.Effect, b.Effect), cmp.Compare(b.Count, a.Count))
@@ -189,27 +157,27 @@ func (j *judge) find(effect seampb.Finding_Effect, rangeID uint64, reason string
 	}
 }
 
-func (j *judge) judgeRange(route *seampb.Route) {
-	// A leader that is not live is still believed: its followers may be unable to replace it.
-	d, leader := route.Range, cmp.Or(j.nodes[route.Leader], &Node{})
+// judgeRange gives example in its findings, unless that is 0.
+func (j *judge) judgeRange(route *seampb.Route, example uint64) {
+	d, said := route.Range, j.ailments
 	var voters []uint64
 	var faults []string
 	var working []*seampb.Member
-	behind := leader.others(seampb.Trouble_BEHIND, d.Id)
+	behind := said.others(theLeader, seampb.Trouble_BEHIND)
 	reserves := 0
 	for _, m := range d.Members {
 		if m.Reserve {
 			reserves++
-			faults = append(faults, cmp.Or(j.absence(m.Store, d.Id), j.node(m.Store).Name()+" has returned, and is catching up"))
+			faults = append(faults, cmp.Or(j.absence(m.Store), j.node(m.Store).Name()+" has returned, and is catching up"))
 		}
 		if m.Learner {
 			continue
 		}
 		voters = append(voters, m.Store)
-		if n := j.node(m.Store); n.has(seampb.Trouble_NO_COPY, d.Id) {
-			faults = append(faults, n.Name()+" cannot be repaired until its disk has room for a copy of the range")
+		if said.has(m.Store, seampb.Trouble_NO_COPY) {
+			faults = append(faults, j.node(m.Store).Name()+" cannot be repaired until its disk has room for a copy of the range")
 		}
-		if why := j.absence(m.Store, d.Id); why != "" {
+		if why := j.absence(m.Store); why != "" {
 			faults = append(faults, why)
 		} else if slices.Contains(behind, m.Store) {
 			faults = append(faults, j.node(m.Store).Name()+" is behind, or out of its leader's reach")
@@ -234,27 +202,29 @@ func (j *judge) judgeRange(route *seampb.Route) {
 	slices.Sort(faults)
 
 	switch {
-	case !d.HasMajority(func(m *seampb.Member) bool { return j.absence(m.Store, d.Id) == "" }):
-	case leader.has(seampb.Trouble_DISPUTED, d.Id):
+	case !d.HasMajority(func(m *seampb.Member) bool { return j.absence(m.Store) == "" }):
+	case said.has(theLeader, seampb.Trouble_DISPUTED):
 		faults = append(faults, "the replicas hold different data, and nothing shows which is right: choose one with seam range keep")
-	case leader.hasIn(seampb.Trouble_STALLED, route):
+	case said.has(theLeader, seampb.Trouble_WITHHOLDING):
+		faults = append(faults, "the leader answers no reads until the replicas' data has been compared")
+	case said.has(theLeader, seampb.Trouble_STALLED):
 		faults = append(faults, "the leader gets nothing committed and applied")
-	case leader.has(seampb.Trouble_FROZEN, d.Id):
+	case said.has(theLeader, seampb.Trouble_FROZEN):
 		faults = append(faults, "frozen for a merge that does not end")
 	default:
-		if leader.hasIn(seampb.Trouble_REFUSING, route) {
+		if said.has(theLeader, seampb.Trouble_REFUSING) {
 			// It strands nobody, since it may serve other keys, and no other node would do better.
 			j.Unavailable += j.ranges
-			j.find(seampb.Finding_UNAVAILABLE, d.Id, "the leader keeps callers waiting, and sends them away")
+			j.find(seampb.Finding_UNAVAILABLE, example, "the leader keeps callers waiting, and sends them away")
 		}
-		j.judgeServing(d, voters, leader, short, faults)
+		j.judgeServing(d, example, voters, short, faults)
 		return
 	}
 	for _, m := range d.Members {
 		j.node(m.Store).Stranded += j.ranges
 	}
 	j.Unavailable += j.ranges
-	j.find(seampb.Finding_UNAVAILABLE, d.Id, strings.Join(faults, "; "))
+	j.find(seampb.Finding_UNAVAILABLE, example, strings.Join(faults, "; "))
 }
 
 func count(members []*seampb.Member, votes func(*seampb.Member) bool) (n int) {
@@ -266,48 +236,48 @@ func count(members []*seampb.Member, votes func(*seampb.Member) bool) (n int) {
 	return n
 }
 
-func (j *judge) judgeServing(d *seampb.Descriptor, voters []uint64, leader *Node, short bool, faults []string) {
-	rangeID := d.Id
-	if leader.has(seampb.Trouble_FULL, rangeID) {
+func (j *judge) judgeServing(d *seampb.Descriptor, example uint64, voters []uint64, short bool, faults []string) {
+	said := j.ailments
+	if said.has(theLeader, seampb.Trouble_FULL) {
 		j.Full += j.ranges
-		j.find(seampb.Finding_FULL, rangeID, "most of the replicas are on full disks")
+		j.find(seampb.Finding_FULL, example, "most of the replicas are on full disks")
 	}
-	if leader.has(seampb.Trouble_IN_DOUBT, rangeID) {
-		j.find(seampb.Finding_IN_DOUBT, rangeID, `new request IDs get "outcome unknown" there. "seam doubt list" shows the spans, and "seam doubt clear" ends that`)
+	if said.has(theLeader, seampb.Trouble_IN_DOUBT) {
+		j.find(seampb.Finding_IN_DOUBT, example, `new request IDs get "outcome unknown" there. "seam doubt list" shows the spans, and "seam doubt clear" ends that`)
 	}
 	if short {
-		j.find(seampb.Finding_UNDER_REPLICATED, rangeID, cmp.Or(strings.Join(faults, "; "), "more replicas have yet to be added"))
+		j.find(seampb.Finding_UNDER_REPLICATED, example, cmp.Or(strings.Join(faults, "; "), "more replicas have yet to be added"))
 	}
 	if shared := j.cluster.Shared(voters, d.Wanted()); shared != "" {
 		j.BadlySpread += j.ranges
-		j.find(seampb.Finding_BADLY_SPREAD, rangeID, "replicas share "+shared)
+		j.find(seampb.Finding_BADLY_SPREAD, example, "replicas share "+shared)
 	}
 }
 
-// absence says why a store's replica of a range takes no part, or "".
-func (j *judge) absence(store, rangeID uint64) string {
-	n := j.node(store)
-	switch waitsFor := n.others(seampb.Trouble_WAITING, rangeID); {
+// absence says why a store's replica of the range takes no part, or "".
+func (j *judge) absence(store uint64) string {
+	n, said := j.node(store), j.ailments
+	switch waitsFor := said.others(store, seampb.Trouble_WAITING); {
 	case n.Unusable:
 		return n.Name() + " does not answer its peers"
 	case !n.live():
 		return n.Name() + " is " + strings.ToLower(n.State.String())
 	case n.Stalled:
 		return "the disk of " + n.Name() + " does not answer"
-	case n.has(seampb.Trouble_HALTED, rangeID):
+	case said.has(store, seampb.Trouble_HALTED):
 		return n.Name() + " has stopped at an entry that it cannot apply"
-	case n.has(seampb.Trouble_DIVERGED, rangeID):
+	case said.has(store, seampb.Trouble_DIVERGED):
 		return n.Name() + " holds wrong data"
 	case len(waitsFor) > 0:
 		names := make([]string, len(waitsFor))
 		for i, other := range waitsFor {
 			names[i] = j.node(other).Name()
 		}
-		if n.has(seampb.Trouble_RESTARTED, rangeID) {
+		if said.has(store, seampb.Trouble_RESTARTED) {
 			return n.Name() + " has restarted, and waits for " + strings.Join(names, " and ")
 		}
 		return n.Name() + " waits for " + strings.Join(names, " and ")
-	case n.has(seampb.Trouble_LEADERLESS, rangeID):
+	case said.has(store, seampb.Trouble_LEADERLESS):
 		return n.Name() + " finds no leader"
 	}
 	return ""

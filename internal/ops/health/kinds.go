@@ -78,11 +78,11 @@ type delegate struct {
 func byID(a, b delegate) int { return cmp.Compare(a.id, b.id) }
 
 // delegates returns the ranges that are named, and enough of the others to serve as examples. The last of those stands for the rest.
-func (k *kind) delegates(named map[uint64]bool) (alone []delegate) {
+func (k *kind) delegates(named map[uint64][]report) (alone []delegate) {
 	first, rest := make([]delegate, 0, examples+1), uint32(0)
 	for route, c := range k.routes {
 		switch d := (delegate{route, c.id, 1}); {
-		case named[c.id]:
+		case named[c.id] != nil:
 			alone = append(alone, d)
 		case len(first) == examples && c.id > first[examples-1].id:
 			rest++
@@ -106,6 +106,6 @@ func (j *judge) sound(k *kind) bool {
 		return false
 	}
 	trial := judge{StatusResponse: new(seampb.StatusResponse), nodes: j.nodes, cluster: j.cluster, asked: j.asked, usable: j.usable, shrunk: j.shrunk, findings: map[finding]*seampb.Finding{}}
-	trial.judgeRange(k.sample)
+	trial.judgeRange(k.sample, 0)
 	return len(trial.Findings) == 0
 }

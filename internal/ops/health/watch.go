@@ -2,6 +2,7 @@
 //
 // Whether a store answers gossip says little of whether its ranges serve. So each store
 // also watches its own replicas (Watch), and gossips what has ailed them for a while.
+// Of many ranges that ail alike it names a few, and counts the rest (Abridge).
 // Any node can then judge the whole cluster without asking another (Judge).
 package health
 
@@ -36,7 +37,7 @@ type symptom struct {
 
 // Look takes a reading of a monotonic clock, and all the store's replicas. It should
 // be called a few times a second.
-func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.ReplicaInfo) (troubles []*seampb.Trouble) {
+func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.ReplicaInfo) []*seampb.Trouble {
 	seen := map[symptom]time.Duration{}
 	age := func(s symptom) time.Duration {
 		since, known := w.since[s]
@@ -55,6 +56,9 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 				s.term = info.Route.Term
 			}
 			if age(s) >= wait {
+				if fromLeader(kind) {
+					s.term = info.Route.Term
+				}
 				lasting = append(lasting, s)
 			}
 		}
@@ -88,6 +92,9 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 		if info.Disputed && info.Route.GetLeader() == store {
 			note(seampb.Trouble_DISPUTED, 0, 0, 0)
 		}
+		if info.Withholding && info.Route.GetLeader() == store {
+			note(seampb.Trouble_WITHHOLDING, 0, 0, gracePeriod)
+		}
 		refusal := symptom{kind: seampb.Trouble_REFUSING, rangeID: id, stage: info.Timeouts}
 		if info.Timeouts > 0 && age(refusal) < refusingFor && info.Route.GetLeader() == store {
 			refusal.term = info.Route.Term
@@ -101,7 +108,11 @@ func (w *Watch) Look(now time.Duration, store uint64, replicas []*seampb.Replica
 		}
 	}
 	w.since = seen
+	return gather(lasting)
+}
 
+// gather makes one trouble of the symptoms that differ only in their ranges.
+func gather(lasting []symptom) (troubles []*seampb.Trouble) {
 	slices.SortFunc(lasting, func(a, b symptom) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.other, b.other), cmp.Compare(a.term, b.term), cmp.Compare(a.rangeID, b.rangeID))
 	})

@@ -40,8 +40,12 @@ type Reader struct {
 	timeouts  atomic.Uint64
 }
 
-// NoteTimeout records, for status, that the leader could not serve a caller in time.
-func (r *Reader) NoteTimeout() { r.timeouts.Add(1) }
+// NoteTimeout records, for status, that the leader could not serve a caller in time. A pause of the whole process says nothing of the range.
+func (r *Reader) NoteTimeout() {
+	if !r.env.Peers.Waking() {
+		r.timeouts.Add(1)
+	}
+}
 
 // Timeouts counts those.
 func (r *Reader) Timeouts() uint64 { return r.timeouts.Load() }
