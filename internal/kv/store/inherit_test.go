@@ -49,6 +49,9 @@ func TestInheritedReplicasAnswerNothingUntilTheyMatch(t *testing.T) {
 		if !s.Withholds() || s.compared() {
 			t.Errorf("store %d does not say that it withholds a replica", i)
 		}
+		if ailing := s.Ailing(); len(ailing) != 1 || !ailing[0].Withholding {
+			t.Errorf("store %d tells status only of %v", i, ailing)
+		}
 	}
 
 	c.loseDigests(func(_, _ uint64) bool { return false })
