@@ -66,9 +66,6 @@ func (s *Store) Rush() time.Duration { return s.env.Rush() }
 // Lagging reports whether the store is catching up after an absence.
 func (s *Store) Lagging() bool { return s.env.Peers.Lagging(s.env.Store) }
 
-// Waking is that of peers.Table.
-func (s *Store) Waking() bool { return s.env.Peers.Waking() }
-
 // Slow reports whether the store is avoided altogether.
 func (s *Store) Slow() bool { return s.control.slow.Load() }
 

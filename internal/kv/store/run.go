@@ -131,3 +131,6 @@ func (m *machine) runLoop(s *Store, loop int) {
 		}
 	}
 }
+
+// Waking is that of peers.Table.
+func (r *Running) Waking() bool { return r.env.Peers.Waking() }
