@@ -57,7 +57,8 @@ type WatchOptions = impl.WatchOptions
 // deletion of each key that had a value. The first batch is empty, and its checkpoint is where the feed begins.
 //
 // After that batch it waits out any failure of nodes. It reads only when the loop asks for more, so a slow
-// loop costs the cluster nothing. An error is the last thing yielded. It is [ErrTooOld] if the
+// loop costs the cluster nothing. One that is far behind may read ahead into a temporary file, and meanwhile
+// repeats its checkpoint. An error is the last thing yielded. It is [ErrTooOld] if the
 // feed has fallen behind the kept history: scan the span, and watch After the scan's timestamp.
 func (c *Client) Watch(ctx context.Context, start, end []byte, options WatchOptions) iter.Seq2[ChangeBatch, error] {
 	return (*impl.Client)(c).Watch(ctx, start, end, options)

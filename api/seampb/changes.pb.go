@@ -195,7 +195,9 @@ type Changes struct {
 	// While there is doubt, no write up to this time is missing.
 	Intact int64 `protobuf:"fixed64,590,opt,name=intact,proto3" json:"intact,omitempty"`
 	// A replica that was then found wrong may have served reads of the times up to this.
-	Suspect       int64 `protobuf:"fixed64,12,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	Suspect int64 `protobuf:"fixed64,12,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// How many entries the replica has passed over for this page, by which a feed sizes its rounds. It is 0 if records were asked for.
+	Steps         uint32 `protobuf:"varint,14,opt,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *Changes) GetSuspect() int64 {
 	return 0
 }
 
+func (x *Changes) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
 // Feed is what a reader of changes says of itself. Only status, metrics and alerts go by it.
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +422,7 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\astandby\x18\x06 \x01(\bR\astandby\":\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"\xe5\x03\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xfb\x03\n" +
 	"\aChanges\x12)\n" +
 	"\bversions\x18\x01 \x03(\v2\r.seam.v1.ItemR\bversions\x12)\n" +
 	"\bprevious\x18\v \x03(\v2\r.seam.v1.ItemR\bprevious\x12\x16\n" +
@@ -430,7 +439,8 @@ const file_api_seampb_changes_proto_rawDesc = "" +
 	"\x0fdated_threshold\x18\b \x01(\x10R\x0edatedThreshold\x12\x14\n" +
 	"\x05doubt\x18\t \x01(\x10R\x05doubt\x12\x17\n" +
 	"\x06intact\x18\xce\x04 \x01(\x10R\x06intact\x12\x18\n" +
-	"\asuspect\x18\f \x01(\x10R\asuspect\"X\n" +
+	"\asuspect\x18\f \x01(\x10R\asuspect\x12\x14\n" +
+	"\x05steps\x18\x0e \x01(\rR\x05steps\"X\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x10\n" +

@@ -79,6 +79,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.Doubt = m.Doubt
 	r.Intact = m.Intact
 	r.Suspect = m.Suspect
+	r.Steps = m.Steps
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -298,6 +299,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 			return false
 		}
 	}
+	if this.Steps != that.Steps {
+		return false
+	}
 	if this.Intact != that.Intact {
 		return false
 	}
@@ -511,6 +515,11 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x24
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.Steps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Steps))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.Places) > 0 {
 		var pksize2 int
@@ -802,6 +811,9 @@ func (m *Changes) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Steps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Steps))
 	}
 	if m.Intact != 0 {
 		n += 10
@@ -1473,6 +1485,25 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Places", wireType)
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steps", wireType)
+			}
+			m.Steps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Steps |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 590:
 			if wireType != 1 {
@@ -2308,6 +2339,25 @@ func (m *Changes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Places", wireType)
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steps", wireType)
+			}
+			m.Steps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Steps |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 590:
 			if wireType != 1 {

@@ -16,6 +16,7 @@ import (
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/base/scratch"
 	"github.com/seamkv/seam/internal/base/spare"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/net/socket"
@@ -75,6 +76,8 @@ type Config struct {
 type Host struct {
 	// Local stands in for Config.Endpoints.
 	Local Local
+	// Dir is a folder on the node's disk, for scratch files.
+	Dir string
 	// Detour returns a way to a node that cannot be reached directly, or nil.
 	Detour func(addr string) Dialer
 	// Share says which of the node's callers a context belongs to, so that one cannot hold back another's calls.
@@ -160,6 +163,8 @@ type Client struct {
 	feeds sync.Map
 	// feedsHold is what their rounds have charged to accounts.
 	feedsHold atomic.Int64
+	// scratch is where they read ahead.
+	scratch scratch.Space
 
 	// These change all the time, so they keep off the cache lines of the rest.
 	_       prefetch.Gap
@@ -195,6 +200,10 @@ func NewInside(host Host, config Config) (*Client, error) {
 		config.MaxPending = defaultMaxPending
 	}
 	c := &Client{config: setup{config, host}, connect: socket.Dial, routes: directory.New()}
+	c.scratch.Dir = host.Dir
+	if host.Dir == "" {
+		c.scratch.Limit = feedScratchBytes
+	}
 	if config.Dial != nil {
 		c.connect = config.Dial
 	}

@@ -32,6 +32,10 @@ const (
 	// It asks this often which ranges have merged, and who leads them.
 	feedRoutesEvery = 5 * time.Second
 	feedRetryAfter  = 200 * time.Millisecond
+	// A late round that is getting pages repeats the checkpoint this often, so that no reader takes it for stuck.
+	feedBeatEvery = 250 * time.Millisecond
+	// Outside a node, the feeds that are far behind keep up to so much in the folder for temporary files.
+	feedScratchBytes = 2 << 30
 	// So many idle ranges lengthen the interval as one read does: on the store that has the most, and in all.
 	skippedOnOne, skippedInAll = 4, 64
 )
@@ -84,7 +88,8 @@ type WatchOptions struct {
 // deletion of each key that had a value. The first batch is empty, and its checkpoint is where the feed begins.
 //
 // After that batch it waits out any failure of nodes. It reads only when the loop asks for more, so a slow
-// loop costs the cluster nothing. An error is the last thing yielded. It is [ErrTooOld] if the
+// loop costs the cluster nothing. One that is far behind may read ahead into a temporary file, and meanwhile
+// repeats its checkpoint. An error is the last thing yielded. It is [ErrTooOld] if the
 // feed has fallen behind the kept history: scan the span, and watch After the scan's timestamp.
 func (c *Client) Watch(ctx context.Context, start, end []byte, options WatchOptions) iter.Seq2[ChangeBatch, error] {
 	return c.watch(ctx, start, end, options, false)
@@ -99,8 +104,8 @@ func (c *Client) watch(ctx context.Context, start, end []byte, options WatchOpti
 	return func(yield func(ChangeBatch, error) bool) {
 		span, err := spanOf(start, end)
 		if err == nil {
-			f := &follower{c: c, span: span, fleeting: fleeting}
-			err = f.run(ctx, options, func(batch ChangeBatch) bool { return yield(batch, nil) })
+			f := &follower{c: c, span: span, fleeting: fleeting, yield: func(batch ChangeBatch) bool { return yield(batch, nil) }}
+			err = f.run(ctx, options)
 		}
 		if err != nil {
 			yield(ChangeBatch{}, err)
@@ -121,9 +126,15 @@ type follower struct {
 	routesAt        time.Duration
 	// last is the round whose memory is counted until its batch has been taken.
 	last *feedRound
+	// failing is set if that round failed. The pages of other ranges are then no sign of progress.
+	failing bool
+	// yield gives the reader a batch, and returns false if it wants no more.
+	yield func(ChangeBatch) bool
 }
 
-func (f *follower) run(ctx context.Context, o WatchOptions, yield func(ChangeBatch) bool) error {
+var errReaderLeft = errors.New("the feed's reader wants no more")
+
+func (f *follower) run(ctx context.Context, o WatchOptions) error {
 	if account := f.c.accountOf(ctx); account != nil {
 		if !account.TakeSpare(leastFeedBytes + feedPageBytes) {
 			return errNoRoomForFeed
@@ -137,9 +148,12 @@ func (f *follower) run(ctx context.Context, o WatchOptions, yield func(ChangeBat
 	}
 	f.c.feeds.Store(f, nil)
 	defer f.c.feeds.Delete(f)
-	for yield(batch) {
+	defer f.cursor.Close()
+	for f.yield(batch) {
 		for batch, err = f.next(ctx); err != nil; batch, err = f.next(ctx) {
-			if ctx.Err() != nil {
+			if err == errReaderLeft {
+				return nil
+			} else if ctx.Err() != nil {
 				return ctx.Err()
 			} else if errors.Is(err, ErrTooOld) {
 				return fmt.Errorf("the feed has fallen behind, at %d: %w", f.cursor.Through(), err)
@@ -200,6 +214,7 @@ func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, erro
 	}
 	f.cursor = feed.After(o.After, f.span, o.Previous)
 	f.cursor.Fleeting = f.fleeting
+	f.cursor.Scratch = func() (feed.File, error) { return f.c.scratch.Create() }
 	return f.round(ctx, o.After, 0)
 }
 
@@ -229,6 +244,55 @@ func (f *follower) round(ctx context.Context, latest int64, spread time.Duration
 	if r.Round = f.cursor.Begin(latest, r.fits); r.Behind {
 		spread = 0
 	}
+	var err error
+	switch since, through := r.Period(); {
+	case r.Loaded && !r.holdAll():
+		err = errNoRoomForFeed
+	case r.Loaded && f.c.lifetime.Err() != nil:
+		err = ErrClosed
+	case r.Loaded:
+		err = ctx.Err()
+	case spread <= 0 && through > since && f.cursor.Whole() && !f.failing:
+		err = f.readLate(ctx, r)
+	default:
+		err = f.read(ctx, r, spread)
+	}
+	f.failing = err != nil
+	if f.failing {
+		return ChangeBatch{}, err
+	}
+	changes, checkpoint := r.End()
+	f.through.Store(f.cursor.Through())
+	return f.batchOf(changes, checkpoint), nil
+}
+
+func (f *follower) batchOf(changes []feed.Change, checkpoint int64) ChangeBatch {
+	return ChangeBatch{Changes: changesOf(changes), Checkpoint: checkpoint, Position: PositionAt(f.c, checkpoint)}
+}
+
+// readLate is read for a round that may take long.
+func (f *follower) readLate(ctx context.Context, r *feedRound) error {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended, beat := make(chan error, 1), time.NewTicker(feedBeatEvery)
+	defer beat.Stop()
+	reading.Go(func() { ended <- f.read(ctx, r, 0) })
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-beat.C:
+			if r.lively.Swap(false) && !f.yield(f.batchOf(nil, f.cursor.Through())) {
+				return errReaderLeft
+			}
+		}
+	}
+}
+
+// read gives a round the pages of all its ranges, and spreads its asking over some time.
+func (f *follower) read(ctx context.Context, r *feedRound, spread time.Duration) error {
 	began, asked := f.c.clock.mono(), 0
 	w := walk{c: f.c, width: math.MaxInt32, bytes: feedPageBytes, ask: r.read, take: func(keys.Span, *seampb.Response) bool { return true }}
 	w.pace = func() {
@@ -244,14 +308,12 @@ func (f *follower) round(ctx context.Context, latest int64, spread time.Duration
 	since, through := r.Period()
 	tally := CloseIdle(ctx, f.c, r.Span, since, through)
 	if err := w.run(ctx, tally.Runs().Rest(r.Span)...); err != nil {
-		return ChangeBatch{}, err
+		return err
 	}
 	if r.Span.Covers(f.span) {
 		f.ranges, f.skipped = asked, max(tally.Longest-asked, 0)/skippedOnOne+max(tally.Ranges-asked, 0)/skippedInAll
 	}
-	changes, checkpoint := r.End()
-	f.through.Store(f.cursor.Through())
-	return ChangeBatch{Changes: changesOf(changes), Checkpoint: checkpoint, Position: PositionAt(f.c, checkpoint)}, nil
+	return nil
 }
 
 func changesOf(list []feed.Change) []Change {
@@ -269,6 +331,8 @@ func changesOf(list []feed.Change) []Change {
 type feedRound struct {
 	c     *Client
 	slots chan struct{}
+	// lively is set by each page.
+	lively atomic.Bool
 
 	mu sync.Mutex
 	*feed.Round
@@ -291,10 +355,11 @@ func (r *feedRound) read(ctx context.Context, piece keys.Span) (*seampb.Response
 		if err != nil {
 			return nil, err
 		}
+		r.lively.Store(true)
 		r.mu.Lock()
 		r.large -= extra
 		read = r.Take(read, page)
-		fits := r.hold(r.Size(), Account.Take) // what is not yet counted is one change, and the feed cannot do without that
+		fits := r.holdAll()
 		if read != nil && !page.RangeEnds {
 			extra = r.grow(extra)
 		}
@@ -327,6 +392,9 @@ func (r *feedRound) fits(bytes int64) bool {
 	})
 }
 
+// holdAll counts what has not fitted. That is one change, and the feed cannot do without it.
+func (r *feedRound) holdAll() bool { return r.hold(r.Size(), Account.Take) }
+
 func (r *feedRound) hold(bytes int64, take func(Account, int64) bool) bool {
 	more := bytes + r.large - leastFeedBytes - r.charged
 	if bytes > feedBytes || r.released {
@@ -350,6 +418,9 @@ func (r *feedRound) release() {
 	if r.charged > 0 {
 		r.account.Release(r.charged)
 		r.c.feedsHold.Add(-r.charged)
+	}
+	if r.Round != nil {
+		r.Abandon()
 	}
 	r.charged, r.released = 0, true
 }

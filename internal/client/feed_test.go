@@ -81,3 +81,25 @@ func TestPagesOfABusyRangeGrowWithinTheFeedsMemory(t *testing.T) {
 		}
 	})
 }
+
+// A reader in another language leaves a node that is silent, and would never see the end of a long round.
+func TestALongRoundRepeatsItsCheckpointOnlyWhileItGetsOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pages = 10
+		f := newFake(t, 1)
+		c, span, asked := f.warm(Config{}), keys.Only([]byte("k")), 0
+		f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
+			time.Sleep(feedBeatEvery*4 + time.Millisecond)
+			asked++
+			return &seampb.Response{Changes: &seampb.Changes{More: asked < pages, Next: span.Start}}
+		})
+		beats := 0
+		reader := &follower{c: c, span: span, cursor: feed.After(feed.Grain, span, false), yield: func(batch ChangeBatch) bool {
+			beats++
+			return batch.Checkpoint == feed.Grain && len(batch.Changes) == 0
+		}}
+		if batch, err := reader.round(t.Context(), 2*feed.Grain, 0); err != nil || batch.Checkpoint != 2*feed.Grain || beats < pages/2 || beats > pages {
+			t.Errorf("it ended at %d after %d repeats: %v", batch.Checkpoint, beats, err)
+		}
+	})
+}

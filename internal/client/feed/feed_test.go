@@ -15,7 +15,7 @@ import (
 type history []*seampb.Item
 
 func (h history) page(read *seampb.Read, most int) *seampb.Changes {
-	page := new(seampb.Changes)
+	page := &seampb.Changes{Steps: sparseSteps * leastChanges}
 	for _, item := range h {
 		switch p := read.Changes.Progress; {
 		case !(keys.Span{Start: read.Key, End: read.End}).Contains(item.Key), item.Modified <= read.Changes.Since, item.Modified > read.Timestamp:
@@ -31,7 +31,8 @@ func (h history) page(read *seampb.Read, most int) *seampb.Changes {
 }
 
 func TestEveryChangeComesOnceAndInOrderInAnyRoom(t *testing.T) {
-	for seed := range uint64(300) {
+	loaded := 0
+	for seed := range uint64(900) {
 		rnd := rand.New(rand.NewPCG(seed, 0))
 		step, room := []int64{1, 1000, 1 << 40}[seed%3], 200+rnd.Int64N(8000)
 		var h history
@@ -43,22 +44,30 @@ func TestEveryChangeComesOnceAndInOrderInAnyRoom(t *testing.T) {
 			}
 		}
 		want := slices.SortedStableFunc(slices.Values(h), func(a, b *seampb.Item) int { return cmp.Compare(a.Modified, b.Modified) })
-		for cursor, rounds := After(step, keys.Span{}, false), 0; cursor.Through() < 20*step; rounds++ {
+		cursor, disk := After(step, keys.Span{}, false), &fakeDisk{rnd: rnd, room: rnd.Int64N(100_000), failures: rnd.IntN(20)}
+		mostRounds := 2 * len(h)
+		if seed >= 300 { // a round that spills gives nothing out
+			cursor.Scratch, mostRounds = disk.open, 2*mostRounds
+		}
+		for rounds := 0; cursor.Through() < 20*step; rounds++ {
 			r := cursor.Begin(20*step, func(size int64) bool { return size <= room })
 			reads := []*seampb.Read{r.Read(r.Span)}
-			if middle := []byte("m"); bytes.Compare(r.Span.Start, middle) < 0 {
+			if r.Loaded {
+				reads, loaded = nil, loaded+1
+			} else if middle := []byte("m"); bytes.Compare(r.Span.Start, middle) < 0 {
 				reads = []*seampb.Read{r.Read(keys.Span{Start: r.Span.Start, End: middle}), r.Read(keys.Span{Start: middle})}
 			}
 			for cmp.Or(reads...) != nil {
 				if i := rnd.IntN(len(reads)); reads[i] != nil {
 					reads[i] = r.Take(reads[i], h.page(reads[i], 1+rnd.IntN(9)))
 				}
-				if r.size > room || rounds > 2*len(h) {
+				if r.size > room || rounds > mostRounds {
 					t.Fatalf("seed %d: round %d holds %d bytes of %d", seed, rounds, r.size, room)
 				}
 			}
 			if rnd.IntN(10) == 0 {
-				continue // it is abandoned
+				r.Abandon()
+				continue
 			}
 			changes, checkpoint := r.End()
 			if len(changes) > len(want) || !slices.EqualFunc(changes, want[:len(changes)], func(c Change, item *seampb.Item) bool { return c.Item.EqualVT(item) }) {
@@ -70,7 +79,12 @@ func TestEveryChangeComesOnceAndInOrderInAnyRoom(t *testing.T) {
 		}
 		if len(want) > 0 {
 			t.Fatalf("seed %d: %v never came", seed, want)
+		} else if disk.files != 0 {
+			t.Fatalf("seed %d: %d files are open", seed, disk.files)
 		}
+	}
+	if loaded < 600 {
+		t.Errorf("only %d rounds were from a file", loaded)
 	}
 }
 

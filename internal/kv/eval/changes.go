@@ -26,6 +26,16 @@ func PeriodOf(read *seampb.Read) mvcc.Period {
 	return mvcc.Period{Since: read.Changes.Since, Through: read.Timestamp}
 }
 
+// WantedBy returns the records that a read of CHANGES asks for.
+func WantedBy(read *seampb.Read) mvcc.Wanted {
+	if read.Changes.Records {
+		return mvcc.NamedRecords
+	} else if read.Changes.Fleeting && read.Changes.Since != 0 {
+		return mvcc.FleetingRecords
+	}
+	return mvcc.NoRecords
+}
+
 // Changes answers a read of CHANGES with one page. The view is from mvcc.Engine.PinChanges.
 func Changes(v *mvcc.View, bounds keys.Span, recall Recall, read *seampb.Read, out *seampb.Response) error {
 	p := changesPage{period: PeriodOf(read), room: roomFor(read), Changes: &seampb.Changes{
@@ -35,13 +45,10 @@ func Changes(v *mvcc.View, bounds keys.Span, recall Recall, read *seampb.Read, o
 	if read.Changes.Previous {
 		p.earlier = v
 	}
-	wanted := mvcc.NoRecords
-	if read.Changes.Records {
-		wanted = mvcc.NamedRecords
-	} else if read.Changes.Fleeting && p.period.Since != 0 {
-		wanted = mvcc.FleetingRecords
+	next, progress, err := v.Changes(p.period, read.Changes.Progress, WantedBy(read), &p)
+	if !read.Changes.Records { // a backup compares its replicas' pages
+		p.Steps = uint32(v.Steps())
 	}
-	next, progress, err := v.Changes(p.period, read.Changes.Progress, wanted, &p)
 	if p.More = progress != nil || keys.CompareEnds(next, read.End) < 0; p.More {
 		p.Next, p.Progress, p.RangeEnds = bytes.Clone(next), progress, progress == nil && bytes.Equal(next, bounds.End)
 	}

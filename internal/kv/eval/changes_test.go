@@ -13,7 +13,7 @@ func (r *replica) changes(t *testing.T, since, through int64) *seampb.Changes {
 		t.Fatal(invalid)
 	}
 	check(t, r.batch.Commit())
-	v, err := r.engine.PinChanges(keys.Span{}, r.Tombstones, PeriodOf(read))
+	v, err := r.engine.PinChanges(keys.Span{}, r.Tombstones, PeriodOf(read), WantedBy(read))
 	check(t, err)
 	defer v.Close()
 	var out seampb.Response

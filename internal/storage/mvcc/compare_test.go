@@ -100,7 +100,7 @@ func TestComparisonDoesNotReadWhatWasDeletedLongAgo(t *testing.T) {
 	defer comparison.Close()
 	comparison.Include(older, 20, 0)
 	check(t, compare(comparison, pinWrites(t, Tombstones{}, 0, writes[500])))
-	if steps := older.steps(); steps > 10 {
+	if steps := older.Steps(); steps > 10 {
 		t.Errorf("a snapshot of one key took %d steps through the old data", steps)
 	}
 }

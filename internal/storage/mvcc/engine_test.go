@@ -188,7 +188,7 @@ func TestStoredSplitKeyDoesNotReadThroughTheLastKey(t *testing.T) {
 	for start, want := range map[string]string{"": "house", "b": ""} {
 		v := must(e.Pin(span(start, ""), Tombstones{}))
 		equal(t, string(must(v.StoredSplitKey(1<<20))), want)
-		if steps := v.steps(); steps > 2 {
+		if steps := v.Steps(); steps > 2 {
 			t.Errorf("from %q it took %d steps", start, steps)
 		}
 		v.Close()

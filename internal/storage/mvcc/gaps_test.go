@@ -44,7 +44,7 @@ func (q *queue) head(v *View, at int64) (key string, steps uint64) {
 		key = string(item.Key)
 		return false
 	}))
-	return key, uint64(v.steps())
+	return key, uint64(v.Steps())
 }
 
 func (q *queue) expectHead(i int) {

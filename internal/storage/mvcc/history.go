@@ -40,11 +40,11 @@ var wantedPrefixes = [...][]byte{
 	NoRecords: {kindLast}, NamedRecords: {kindRequest}, FleetingRecords: append([]byte{kindAttempt}, FleetingRecordID.ID[:]...),
 }
 
-// PinChanges opens a view that can only give the Changes of one period. It may end before the span does.
+// PinChanges opens a view that can only give the Changes of one period, with some records. It may end before the span does.
 //
-// It skips the blocks that have nothing so new. But only the earlier versions show which keys
+// It skips the blocks that have nothing so new, and those that have nothing so old. But only the earlier versions show which keys
 // a span delete found, so it reads the keys beneath those in full, and as a view of their own.
-func (e *Engine) PinChanges(span keys.Span, tombstones Tombstones, p Period) (*View, error) {
+func (e *Engine) PinChanges(span keys.Span, tombstones Tombstones, p Period, records Wanted) (*View, error) {
 	if p.Since == 0 {
 		return e.PinForScan(span, tombstones)
 	}
@@ -54,7 +54,10 @@ func (e *Engine) PinChanges(span keys.Span, tombstones Tombstones, p Period) (*V
 	case found:
 		span.End = deleted.Start
 	}
-	return e.pin(span, tombstones, nil, pointread.Since(p.Since))
+	if records == NamedRecords { // one may be stamped later than it committed
+		return e.pin(span, tombstones, nil, pointread.Since(p.Since))
+	}
+	return e.pin(span, tombstones, nil, pointread.Since(p.Since), pointread.Through(p.Through))
 }
 
 // PinPrevious lets a view from PinChanges also say what they replaced. It must follow that within one pass of the gate.

@@ -129,7 +129,7 @@ func TestChangesAreTheSameHoweverTheyAreStoredAndPaged(t *testing.T) {
 			var progress *seampb.Progress
 			for rest, more := whole, true; more; more = progress != nil || keys.CompareEnds(rest.Start, rest.End) < 0 {
 				from := rnd.IntN(2)
-				v, err := p.engines[from].PinChanges(rest, p.tombstones[from], period)
+				v, err := p.engines[from].PinChanges(rest, p.tombstones[from], period, map[bool]Wanted{true: NamedRecords}[records])
 				check(t, err)
 				h.room = 1 + rnd.IntN([]int{3, 1000}[rnd.IntN(2)])
 				rest.Start, progress, err = v.Changes(period, progress, map[bool]Wanted{true: NamedRecords}[records], &h)
@@ -149,10 +149,40 @@ func TestChangesSkipWhatIsOlder(t *testing.T) {
 	check(t, flush(e))
 	fill(t, e, "k", 3, 2)
 	period, h := Period{Since: 1, Through: 2}, listedHistory{room: 1000}
-	v := must(e.PinChanges(keys.Span{}, Tombstones{}, period))
+	v := must(e.PinChanges(keys.Span{}, Tombstones{}, period, NamedRecords))
 	defer v.Close()
 	next, _, err := v.Changes(period, nil, NamedRecords, &h)
-	if check(t, err); len(h.lines) != 3 || len(next) > 0 || v.steps() > 1000 {
-		t.Errorf("it took %d steps to find %d changes before %q", v.steps(), len(h.lines), next)
+	if check(t, err); len(h.lines) != 3 || len(next) > 0 || v.Steps() > 1000 {
+		t.Errorf("it took %d steps to find %d changes before %q", v.Steps(), len(h.lines), next)
+	}
+}
+
+// A reader that is far behind takes a short period in each round, and must not pay for its whole backlog each time.
+func TestChangesSkipWhatIsNewer(t *testing.T) {
+	e := openEngine(t, vfs.NewMem())
+	fill(t, e, "a", 3, 2)
+	fill(t, e, "b", 20_000, 3)
+	check(t, flush(e))
+	period, h := Period{Since: 1, Through: 2}, listedHistory{room: 1000}
+	v := must(e.PinChanges(keys.Span{}, Tombstones{}, period, NoRecords))
+	defer v.Close()
+	_, _, err := v.Changes(period, nil, NoRecords, &h)
+	if check(t, err); len(h.lines) != 3 || v.Steps() > 1000 {
+		t.Errorf("it took %d steps to find %d changes", v.Steps(), len(h.lines))
+	}
+}
+
+func TestChangesKeepARecordThatWasStampedAfterTheirPeriod(t *testing.T) {
+	e := openEngine(t, vfs.NewMem())
+	b := e.NewBatch()
+	b.PutRecord([]byte("k"), RecordID{Kind: NamedRecord}, 3, []byte("committed at 2"))
+	check(t, b.Commit())
+	check(t, flush(e))
+	period, h := Period{Since: 1, Through: 2}, listedHistory{room: 1000}
+	v := must(e.PinChanges(keys.Span{}, Tombstones{}, period, NamedRecords))
+	defer v.Close()
+	_, _, err := v.Changes(period, nil, NamedRecords, &h)
+	if check(t, err); len(h.lines) != 1 {
+		t.Errorf("it found %q", h.lines)
 	}
 }

@@ -62,14 +62,14 @@ type scanner struct {
 }
 
 func (s *scanner) beginRun(start []byte, long int) {
-	s.start, s.dead, s.began, s.long = append(s.start[:0], start...), 0, s.steps(), long
+	s.start, s.dead, s.began, s.long = append(s.start[:0], start...), 0, s.Steps(), long
 }
 
-func (s *scanner) runIsLong() bool { return s.steps()-s.began >= s.long && !s.uncommitted }
+func (s *scanner) runIsLong() bool { return s.Steps()-s.began >= s.long && !s.uncommitted }
 
 func (s *scanner) learnRun(end []byte) {
 	if span := (keys.Span{Start: s.start, End: end}); !span.Empty() {
-		s.e.gaps.learn(s.gaps, span, s.at, s.steps()-s.began)
+		s.e.gaps.learn(s.gaps, span, s.at, s.Steps()-s.began)
 	}
 }
 

@@ -19,7 +19,7 @@ func scanCost(t *testing.T, v *View, at int64) (found string, steps int) {
 		found += string(item.Key) + " "
 		return true
 	}))
-	return found, v.steps()
+	return found, v.Steps()
 }
 
 func TestFirstScanLeapsOverASpanDelete(t *testing.T) {
@@ -105,7 +105,7 @@ func lastKeys(t *testing.T, v *View, at int64, limit int) (found []string, steps
 		found = append(found, string(item.Key))
 		return len(found) < limit
 	}))
-	return found, v.steps()
+	return found, v.Steps()
 }
 
 func TestReverseScanCostsWhatItReturns(t *testing.T) {

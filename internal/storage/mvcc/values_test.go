@@ -331,7 +331,7 @@ func TestChangesNeedNoValueFromBeforeTheirPeriod(t *testing.T) {
 	check(t, errors.Join(b.Put(numbered("k", 2), Version{Timestamp: 9, Created: 9, Count: 1}), b.Commit(), e.flush()))
 	collect(t, e, everything, Tombstones{}.Add(span("k000001", "k000002"), 3), GCOptions{Closed: 4, GCThreshold: 4})
 	check(t, e.Gather(t.Context()))
-	v := must(e.PinChanges(everything, Tombstones{}, Period{5, 9}))
+	v := must(e.PinChanges(everything, Tombstones{}, Period{5, 9}, NoRecords))
 	defer v.Close()
 	var seen timestamps
 	_, _, err := v.Changes(Period{5, 9}, nil, NoRecords, &seen)

@@ -123,8 +123,8 @@ func (v *View) WrittenAfter(at int64, span keys.Span) (written bool, err error) 
 
 func (v *View) cursor() cursor { return cursor{it: v.it, hiding: v.tombstones} }
 
-// steps counts the entries that were passed, with those that were collected and are not yet compacted away.
-func (v *View) steps() int {
+// Steps counts the entries that were passed, with those that were collected and are not yet compacted away.
+func (v *View) Steps() int {
 	steps := v.it.passed + int(v.it.pebble.Stats().InternalStats.PointCount)
 	if v.merge != nil {
 		steps += v.merge.Steps()

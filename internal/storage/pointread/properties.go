@@ -27,6 +27,7 @@ func Prepare(o *pebble.Options, timestampOf func(stored []byte) int64) {
 	o.Levels[0].FilterPolicy = filterPolicy{} // the other levels follow
 	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{
 		func() pebble.BlockPropertyCollector { return &collector{timestampOf: timestampOf} },
+		func() pebble.BlockPropertyCollector { return &oldestCollector{timestampOf: timestampOf} },
 	}
 	// An older version's value stays beside its key, where it costs no second read.
 	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {

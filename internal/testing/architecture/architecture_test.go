@@ -34,7 +34,7 @@ var core = strings.Fields(`base/version base/invariant base/diskfile base/hugepa
 // outside lists all that a package may import from this module. These see a
 // cluster only as its users do.
 var outside = map[string]string{
-	"client":          "api/seampb client net/certs cluster/directory net/frame base/hedge base/keys base/prefetch base/protofield base/spare client/retry client/scan client/feed client/idle base/sleep net/socket txn/plan client/witness txn/cell",
+	"client":          "api/seampb client net/certs cluster/directory net/frame base/hedge base/keys base/prefetch base/protofield base/scratch base/spare client/retry client/scan client/feed client/idle base/sleep net/socket txn/plan client/witness txn/cell",
 	"serve/etcdapi":   "api/seampb client net/certs base/keys base/memory net/rpc base/sleep txn/cell",
 	"serve/publicapi": "api/apipb api/seampb client serve/meter txn/cell net/certs base/keys base/memory net/rpc base/sleep",
 	"api/apipb":       "",

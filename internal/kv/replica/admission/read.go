@@ -128,7 +128,7 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 			reading.Response.Replica = r.owner.Info(v)
 		}
 	case read.Shape == seampb.Read_CHANGES:
-		reading.pinned, err = r.env.Engine.PinChanges(eval.SpanOf(read).Intersect(v.Span), v.Tombstones, eval.PeriodOf(read))
+		reading.pinned, err = r.env.Engine.PinChanges(eval.SpanOf(read).Intersect(v.Span), v.Tombstones, eval.PeriodOf(read), eval.WantedBy(read))
 		if err == nil && read.Changes.Previous {
 			err = reading.pinned.PinPrevious()
 		}

@@ -1,0 +1,7 @@
+//go:build !linux && !darwin
+
+package scratch
+
+import "os"
+
+func freeBytes(*os.File) int64 { return 0 }
