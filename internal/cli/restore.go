@@ -16,6 +16,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/scratch"
 	versions "github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/ops/admin"
@@ -246,6 +247,8 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	}
 	if err == nil {
 		defer s.hold(ctx, bucket, admin.Hold{From: from, Base: image.Base(), ID: nonce()})()
+		image.WillScan(keys.Prefix(prefix), func() (backup.Scratch, error) { return new(scratch.Space).Create() })
+		defer image.Close()
 		count, err = image.Verify(ctx, keys.Prefix(prefix))
 	}
 	if err != nil {

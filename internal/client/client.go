@@ -76,8 +76,8 @@ type Config struct {
 type Host struct {
 	// Local stands in for Config.Endpoints.
 	Local Local
-	// Dir is a folder on the node's disk, for scratch files.
-	Dir string
+	// Scratch is where feeds read ahead.
+	Scratch *scratch.Space
 	// Detour returns a way to a node that cannot be reached directly, or nil.
 	Detour func(addr string) Dialer
 	// Share says which of the node's callers a context belongs to, so that one cannot hold back another's calls.
@@ -163,8 +163,6 @@ type Client struct {
 	feeds sync.Map
 	// feedsHold is what their rounds have charged to accounts.
 	feedsHold atomic.Int64
-	// scratch is where they read ahead.
-	scratch scratch.Space
 
 	// These change all the time, so they keep off the cache lines of the rest.
 	_       prefetch.Gap
@@ -200,9 +198,8 @@ func NewInside(host Host, config Config) (*Client, error) {
 		config.MaxPending = defaultMaxPending
 	}
 	c := &Client{config: setup{config, host}, connect: socket.Dial, routes: directory.New()}
-	c.scratch.Dir = host.Dir
-	if host.Dir == "" {
-		c.scratch.Limit = feedScratchBytes
+	if host.Scratch == nil {
+		c.config.Scratch = &scratch.Space{Limit: feedScratchBytes}
 	}
 	if config.Dial != nil {
 		c.connect = config.Dial

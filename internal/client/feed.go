@@ -214,7 +214,7 @@ func (f *follower) begin(ctx context.Context, o WatchOptions) (ChangeBatch, erro
 	}
 	f.cursor = feed.After(o.After, f.span, o.Previous)
 	f.cursor.Fleeting = f.fleeting
-	f.cursor.Scratch = func() (feed.File, error) { return f.c.scratch.Create() }
+	f.cursor.Scratch = func() (feed.File, error) { return f.c.config.Scratch.Create() }
 	return f.round(ctx, o.After, 0)
 }
 

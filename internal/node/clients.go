@@ -95,8 +95,9 @@ func (n *Node) spreadFrom() int64 {
 }
 
 func (n *Node) makeClient() (err error) {
+	n.scratch.Dir = n.cfg.Dir
 	n.client, err = client.NewInside(client.Host{
-		Local: local{n.server}, Dir: n.cfg.Dir, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn, Hindered: rpc.Excuse, Cursors: n.doCursors,
+		Local: local{n.server}, Scratch: &n.scratch, Detour: n.detour, Share: n.server.ShareIn, Limited: n.server.LimitedIn, Actor: server.ActorIn, Hindered: rpc.Excuse, Cursors: n.doCursors,
 	}, client.Config{Dial: n.dial, TLS: n.clientTLS(), Zone: n.cfg.Zone, OverloadTimeout: 2 * time.Second})
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/memory"
+	"github.com/seamkv/seam/internal/base/scratch"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/cluster/directory"
 	"github.com/seamkv/seam/internal/membership/farewell"
@@ -61,6 +62,7 @@ type Node struct {
 	client       *client.Client // behind both APIs, relayed reads and transactions
 	transactions *transactions.Service
 	expiry       expiry.Sweeper
+	scratch      scratch.Space
 	system       *systemapi.Service
 	watches      *etcdapi.Watches
 	surveyor     *admin.Client // behind the console

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -22,7 +23,7 @@ import (
 )
 
 const (
-	// imageKept is how long a node keeps the manifests that it has read for a restore.
+	// imageKept is how long a node keeps what it has read for a restore that no longer gets on.
 	imageKept = 10 * time.Minute
 	// A load is sent again for loadPatience, since all of its part would be otherwise.
 	loadPatience, loadPause = 30 * time.Second, 100 * time.Millisecond
@@ -40,6 +41,9 @@ type restoreRun struct {
 	place place.Watch
 	// find reads the manifests once.
 	find func() (foundImage, error)
+	// image is what that has found, or the last round's. advanced is set by each part that is done.
+	image    atomic.Pointer[backup.Image]
+	advanced atomic.Bool
 
 	// A standby's run goes through many rounds, and keeps the last.
 	mu    sync.Mutex
@@ -78,6 +82,8 @@ func (s *restoreService) runOf(req *restore.Request) *restoreRun {
 			return l, err
 		}
 		if l.Image, err = backup.Find(s.n.ctx, bucket, req.At); err == nil {
+			l.WillScan(keys.Span{}, s.openScratch)
+			run.image.Store(l.Image)
 			l.Backup, l.Send = l.Outline().ID(), s.send
 			l.Reach, err = backup.ReadReach(s.n.ctx, bucket, l.Outline().Timestamp)
 		}
@@ -114,13 +120,16 @@ func (s *restoreService) loader(ctx context.Context, req *restore.Request) (foun
 	}
 }
 
-// forget keeps a run for as long as its reads wait, so that Ping can tell if they hang.
+func (s *restoreService) openScratch() (backup.Scratch, error) { return s.n.scratch.Create() }
+
+// forget keeps a run while it gets on, and for as long as its reads wait, so that Ping can tell if they hang.
 func (s *restoreService) forget(id uint64, run *restoreRun) {
-	if run.place.Busy() {
+	if run.advanced.Swap(false) || run.place.Busy() {
 		time.AfterFunc(imageKept, func() { s.forget(id, run) })
-	} else {
-		s.runs.CompareAndDelete(id, run)
+		return
 	}
+	s.runs.CompareAndDelete(id, run)
+	run.image.Load().Close()
 }
 
 func (s *restoreService) send(ctx context.Context, req *seampb.Request) (*seampb.Response, error) {
@@ -179,9 +188,16 @@ func (s *restoreService) Describe(ctx context.Context, req *restore.Request) (*r
 	})
 }
 
+func (s *restoreService) notePart(req *restore.Request, failure error) {
+	if failure == nil {
+		s.runOf(req).advanced.Store(true)
+	}
+}
+
 func (s *restoreService) Verify(ctx context.Context, req *restore.Request) (count *backup.Count, _ error) {
 	err := s.with(ctx, req, func(l foundImage, span keys.Span) (err error) {
 		count, err = l.Verify(ctx, span)
+		s.notePart(req, err)
 		return err
 	})
 	return count, err
@@ -191,6 +207,7 @@ func (s *restoreService) Load(ctx context.Context, req *restore.Request) (*resto
 	resp := new(restore.Response)
 	return resp, s.with(ctx, req, func(l foundImage, span keys.Span) error {
 		err := l.Load(ctx, span)
+		s.notePart(req, err)
 		found, differs := errors.AsType[restore.Difference](err)
 		if l.Whole {
 			resp.Difference = new(string(found))

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -45,6 +46,8 @@ func (s *restoreService) round(ctx context.Context, run *restoreRun, req *restor
 		} else if found.Whole != want.Whole || found.Through != want.At {
 			return l, errors.New("this node does not see the round's manifests; every node must see the same files there")
 		}
+		found.WillScan(keys.Span{}, s.openScratch)
+		run.image.Swap(found.Image).Close()
 		run.want, run.round = want, found
 	}
 	l.Loader = run.round

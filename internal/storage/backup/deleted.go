@@ -70,7 +70,7 @@ func (m *merge) gatherLosses() error {
 			}
 		}
 	}
-	if err := m.eachVersion(m.changes, func(v *seampb.Item) {
+	if err := m.eachVersion(m.changeSources(), func(v *seampb.Item) {
 		if v.Deleted() && m.deletedFrom <= v.Modified && v.Modified <= m.at && !losses.Has(&loss{deletion: v}) {
 			losses.ReplaceOrInsert(&loss{deletion: v.CloneVT()})
 			grow(size(v) + size(nil))
@@ -78,7 +78,7 @@ func (m *merge) gatherLosses() error {
 	}); err != nil {
 		return err
 	}
-	if err := m.eachVersion(m.chain(), func(v *seampb.Item) {
+	if err := m.eachVersion(append(m.changeSources(), m.sourcesOf(pieces([]*Manifest{m.base}, m.span))...), func(v *seampb.Item) {
 		var next *loss
 		losses.AscendGreaterOrEqual(&loss{deletion: &seampb.Item{Key: v.Key, Modified: v.Modified + 1}}, func(l *loss) bool {
 			next = l
@@ -102,14 +102,9 @@ func (m *merge) gatherLosses() error {
 	return m.out.err
 }
 
-func (m *merge) eachVersion(manifests []*Manifest, fn func(*seampb.Item)) error {
-	return inGroups(pieces(manifests, m.span), func(p piece) (*Chunk, error) {
-		if !p.overlaps(m.span) { // which may have shrunk
-			return nil, nil
-		}
-		return m.read(p)
-	}, func(c *Chunk) error {
-		for _, v := range c.GetVersions() {
+func (m *merge) eachVersion(sources []source, fn func(*seampb.Item)) error {
+	return eachChunk(sources, &m.span, func(c *Chunk) error {
+		for _, v := range c.Versions {
 			if m.span.Contains(v.Key) {
 				fn(v)
 			}

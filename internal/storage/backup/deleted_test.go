@@ -35,7 +35,7 @@ func TestDeletedKeysHaveTheValuesThatTheyLost(t *testing.T) {
 		through := from + c.rnd.Int64N(301-from)
 		image, err := FindDeleted(t.Context(), b, from, through, keys.Span{})
 		must(t, err)
-		image.mergeBytes = []int{1, 1000, mergeBytes}[c.rnd.IntN(3)]
+		c.varyMemory(image)
 		var got []*seampb.Item
 		must(t, image.Scan(t.Context(), keys.Span{}, func(c *Chunk) error { got = append(got, c.Versions...); return nil }))
 		if got, want := listing(got, nil), listing(c.lost(from, through), nil); got != want {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -89,7 +90,7 @@ func (t Timeline) covers(at int64) bool {
 type spare struct {
 	timeline Timeline
 	mu       sync.Mutex
-	image    *Image
+	image    atomic.Pointer[Image]
 }
 
 // instead returns the image to use after a failure of this one, or else the failure.
@@ -99,16 +100,20 @@ func (im *Image) instead(ctx context.Context, failure error) (*Image, error) {
 	}
 	im.spare.mu.Lock()
 	defer im.spare.mu.Unlock()
-	if im.spare.image == nil {
+	if im.spare.image.Load() == nil {
 		other, err := im.spare.timeline.find(ctx, im.bucket, im.at)
 		if Lost(err) || errors.Is(err, ErrLocked) || err == nil && other.base.Cluster != im.base.Cluster {
 			return nil, failure
 		} else if err != nil {
 			return nil, err
 		}
-		other.deletedFrom, im.spare.image = im.deletedFrom, other
+		other.deletedFrom = im.deletedFrom
+		if im.sorter != nil {
+			other.WillScan(im.sorter.span, im.sorter.open)
+		}
+		im.spare.image.Store(other)
 	}
-	return im.spare.image, nil
+	return im.spare.image.Load(), nil
 }
 
 // Scan gives a span's keys that had a value, in order, and its records of request IDs, in any. fn may keep them.

@@ -35,6 +35,8 @@ type Image struct {
 	since int64
 	// spare is nil unless the place can restore the same time without base.
 	spare *spare
+	// sorter is set by WillScan.
+	sorter *sorter
 }
 
 // Outline returns what a restore needs to know besides the data. If the image has changes, its spans name no files.
@@ -153,7 +155,7 @@ type piece struct {
 func (p piece) extent() *Extent { return p.Chunks[p.index] }
 
 func (p piece) overlaps(span keys.Span) bool {
-	return keys.Before(p.extent().First, span.End) && bytes.Compare(p.extent().Last, span.Start) >= 0
+	return source{first: p.extent().First, last: p.extent().Last}.overlaps(span)
 }
 
 // pieces returns the chunks that may have some of a span's keys.

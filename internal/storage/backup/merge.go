@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"github.com/google/btree"
 
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	// mergeBytes bounds the changes that one Scan holds. It reads them again for each such part of its span.
+	// mergeBytes bounds the changes that one Scan holds. It takes a larger span in parts.
 	mergeBytes = 24 << 20
 	// heldOverhead is about what a change takes in memory besides its bytes.
 	heldOverhead = 150
@@ -63,26 +62,37 @@ func (m *merge) read(p piece) (*Chunk, error) {
 }
 
 func (m *merge) gatherChanges(whole keys.Span) error {
-	found := pieces(m.changes, m.span)
-	slices.Reverse(found) // so that few versions are copied only to be replaced
-	return inGroups(found, func(p piece) (*Chunk, error) {
-		if !m.withRecords && !p.overlaps(m.span) {
-			return nil, nil
-		}
-		return m.read(p)
-	}, func(c *Chunk) error {
-		for _, v := range c.GetVersions() {
+	wanted := &m.span
+	if m.withRecords {
+		wanted = &whole
+	}
+	return eachChunk(m.changeSources(), wanted, func(c *Chunk) error {
+		for _, v := range c.Versions {
 			if v.Modified <= m.at && m.span.Contains(v.Key) {
 				m.hold(v)
 			}
 		}
-		for _, r := range c.GetRecords() {
+		for _, r := range c.Records {
 			if m.withRecords && r.Committed <= m.at && !m.refusedLater(r) && whole.Contains(r.Key) {
 				m.out.putRecord(r.CloneVT()) // or it would keep all of its chunk
 			}
 		}
 		return m.out.err
 	})
+}
+
+// eachChunk reads the sources that overlap a span, which fn may shrink.
+func eachChunk(sources []source, span *keys.Span, fn func(*Chunk) error) (err error) {
+	for len(sources) > 0 && err == nil {
+		var group []source
+		for ; len(sources) > 0 && len(group) < readsAtOnce; sources = sources[1:] {
+			if sources[0].overlaps(*span) {
+				group = append(group, sources[0])
+			}
+		}
+		err = inGroups(group, func(s source) (*Chunk, error) { return s.read() }, fn)
+	}
+	return err
 }
 
 // hold keeps a change if it is its key's newest. It makes room by ending the span sooner.

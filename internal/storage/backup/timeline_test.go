@@ -113,7 +113,8 @@ func (c *madeUpCluster) requireImage(t *testing.T, b Bucket, at int64) {
 	t.Helper()
 	image, err := Find(t.Context(), b, at)
 	must(t, err)
-	image.mergeBytes = []int{1, 1000, mergeBytes}[c.rnd.IntN(3)]
+	c.varyMemory(image)
+	defer image.Close()
 	spans := []keys.Span{{}, keys.Prefix([]byte("k1"))}
 	for _, s := range image.Outline().Spans {
 		if spans = append(spans, s.Bounds()); (s.Doubt != 0) != (string(s.Start) >= "k30") {

@@ -49,10 +49,13 @@ func (c *Cluster) asAdmin() restore.Send {
 	}
 }
 
+func noScratch() (backup.Scratch, error) { return nil, errors.ErrUnsupported }
+
 // restoreFrom is one run of "seam restore".
 func restoreFrom(bucket backup.Bucket, m *backup.Manifest, send restore.Send) error {
 	image, err := backup.Find(context.Background(), bucket, m.Timestamp)
 	if err == nil {
+		image.WillScan(keys.Span{}, noScratch)
 		_, err = restore.Run(context.Background(), restore.Config{Manifest: m, Send: send, Files: restore.Loader{Image: image, Backup: m.ID(), Send: send}})
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/ops/restore"
 	"github.com/seamkv/seam/internal/storage/backup"
@@ -92,6 +93,7 @@ func (s standbySource) Next(ctx context.Context, record *seampb.Standby, w resto
 	l.Backup, l.Send = record.Backup, s.send
 	round := restore.Round{Reach: backup.Reach{Latest: tail.Latest()}, Whole: l.Whole, Load: l.Load}
 	if l.Image != nil {
+		l.WillScan(keys.Span{}, noScratch)
 		round.Outline = l.Outline()
 	}
 	if l.Whole {
