@@ -1,44 +1,46 @@
-# Catching up without holding up
+# Catching up at a level cost
 
-## The problem
+A feed, a restore and expiry each got slower, or stayed as slow, the more they had to do. An outside test found all three.
+The figures are from a machine that was shared with much other work, so the CPU for a change says more than the rates do.
 
-When a node came back, the *other two* had writes wait 100 to 400 ms, although their majority did not need it. A log of every
-worker round of over 1.5 ms showed rounds of 30 to 50 ms on the leaders, in the second after the return.
+## A feed
 
-A follower that was away is sent entries from the log's files. The ranges' entries are interleaved there, so each is a system
-call. When a follower acknowledges one message, Raft sends it as much as its window holds, 4 MiB or some 16,000 entries, in one step;
-and all of a worker's ranges hear from the returned store at once.
+History is by key and a feed goes by time. With a backlog of N and memory for M changes, the rounds passed over N²/M entries.
 
-## Options
+| option | verdict |
+| --- | --- |
+| Skip the blocks that are too new | **Built.** It is all that keys in order need, and costs ten bytes of index for a block. With random keys, every block has something of every round. |
+| More memory, or only keys in it | No. It moves the wall by a constant. |
+| A log by time, written with the data | No. It doubles the writes of every watched span, and is a new format. |
+| An index by time on each node, made when a reader lags | No. It needs a seek for each change. And it must hear of every write beneath the closed timestamp: a lock, a load, a mend, a snapshot. To miss one would lose a change. |
+| **The reader sorts a share of its backlog on disk** | **Built.** Its reads are ordinary ones, and the file is only a copy: if it is lost, the ranges are read again. |
 
-1. **A smaller window.** It would also bound a busy range's ordinary writes, and does nothing about thousands of ranges at once.
-2. **Put off the messages of followers that are behind,** a few to a round. One step could still read 4 MiB.
-3. **Read in the background.** The worker would never wait for a disk, even with a cold page cache. But the log's upkeep moves entries
-   and frees files under such a reader, and every message would take two more hops. Not built.
-4. **An allowance for each round.** Raft asks the log for entries, and takes "compacted" to mean that it can send nothing now, since it
-   is never given a snapshot either. So the log says that once the round has read 96 entries, and the leader queues for a later round.
+Each page says how many entries its replica passed over. If a round took over eight steps for each change that memory held, the next is made long enough for four, and may spill.
+So it takes about a quarter of the backlog. To take it all would save those steps, but the reader would wait four times as long for its first change.
+A round that turns out too large halves its period, as one in memory does. Later rounds load the runs' chunks through the same code that takes pages, so order and checkpoints have one implementation.
 
-Seam does the fourth (`raftgroup/replay.go`, `3200aa7`). Rounds follow each other without a pause while any leader is queued, so the
-catching up is no slower than the worker can read.
+A long round was silent, and both the API and the packages take silence for a stuck node. So a late round repeats its checkpoint while pages keep coming. After a round has failed it does not, or one lost range would look like progress.
 
-## The returned node
+The model found two ways to stand still in the first draft. A spill that failed halved the reach of the rounds in memory. And one that was dropped unread was followed by another, for ever. A round in memory now follows each.
 
-It applies its backlog with an empty cache, so every write is a lookup, and these went the slow way for two reasons. The
-[shortcut](steady-state.md) first listed the tables a second after the start. And if Pebble had left any recovered write in a memtable,
-the shortcut took every key to have changed until the next flush. The engine now flushes and lists as it opens (`cf332d9`).
+| one node of 4 GiB, over HTTP: its CPU for a change | 1 million behind | 10 million |
+| --- | --: | --: |
+| keys in order, before | 10 µs | 238 µs |
+| keys in order | 6.7 | 4.5 |
+| random keys | 8.3 | 7.0 |
 
-## What it gained
+**What is left.** A spill is bounded by an eighth of the free disk, and by its index in memory: about 3 million changes on a node of 512 MiB, and 50 million on one of 4 GiB. From four times that, random keys cost more steps again, but 250 to 500 times fewer than before.
+The part of one timestamp that outgrows memory is read from the ranges. Tables that 0.4 wrote have no earliest timestamp until they are compacted, and nodes of 0.4 report no steps.
 
-4 million accounts in 256 ranges at 170,000 ops/s, on 3 nodes of 4 cores. One node is stopped for 3 s. The write p99 of the worst second
-in the 5 s after its return, in ms, alternately and before the flush at start-up was added:
+## A restore
 
-| | | the whole run's p99.9 |
-| --- | --- | --- |
-| before (`7326ed0`) | 240, 146, 140 | 198, 106, 199 |
-| after | 23, 51, 15 | 18, 47, 17 |
+| option | verdict |
+| --- | --- |
+| Roll the rounds up in the place | No. It does nothing for the backups that exist, and is a job that nodes must share. |
+| Read each chunk once, and send its versions to the ranges | No. Every overwritten version would go through Raft, a restore could no longer go on from the ranges that it has finished, and a whole round needs the merged state. |
+| Nodes sort a share each, and serve it to the others | Not built. It reads the place once, but a node's loss then costs the others' parts too. |
+| **Each node sorts the wide chunks that it needs, once** | **Built.** It is inside `backup.Image`, and changes no message or format. |
 
-Ten more runs of the new code, with other settings under trial, gave 14 to 84, and one of them 120 in the 5 s after those.
-
-## What is left
-
-The reads are still on the worker. If the log has left the page cache, 96 of them can take a round tens of milliseconds.
+The place is read once by each node, however large the data. Copies beyond 24 MiB go to a scratch file, which is read twice over the whole cluster. Narrow chunks are read from the place as before.
+With 43 MiB in 48 ranges and 14 MiB of changes in 60 rounds, three nodes read 2.6 bytes for each byte of changes, where they had read about 90.
+A node used to forget a run after ten minutes, however busy. It now keeps one for as long as parts are being finished.
