@@ -15,8 +15,8 @@ History is by key and a feed goes by time. With a backlog of N and memory for M 
 | An index by time on each node, made when a reader lags | No. It needs a seek for each change. And it must hear of every write beneath the closed timestamp: a lock, a load, a mend, a snapshot. To miss one would lose a change. |
 | **The reader sorts a share of its backlog on disk** | **Built.** Its reads are ordinary ones, and the file is only a copy: if it is lost, the ranges are read again. |
 
-Each page says how many entries its replica passed over. If a round took over eight steps for each change that memory held, the next is made long enough for four, and may spill.
-So it takes about a quarter of the backlog. To take it all would save those steps, but the reader would wait four times as long for its first change.
+Each page says how many entries its replica passed over. If a round took over eight steps for each change that memory held, the next is made long enough for two, and may spill.
+So it takes about half of the backlog. To take it all would save a pass, but double the wait for the first change, and the disk. A quarter was tried first, and the table below is of that. In the Go client, where a node does little but step, it gave 1.1 and 3.3 µs for random keys.
 A round that turns out too large halves its period, as one in memory does. Later rounds load the runs' chunks through the same code that takes pages, so order and checkpoints have one implementation.
 
 A long round was silent, and both the API and the packages take silence for a stuck node. So a late round repeats its checkpoint while pages keep coming. After a round has failed it does not, or one lost range would look like progress.
@@ -29,7 +29,7 @@ The model found two ways to stand still in the first draft. A spill that failed 
 | keys in order | 6.7 | 4.5 |
 | random keys | 8.3 | 7.0 |
 
-**What is left.** A spill is bounded by an eighth of the free disk, and by its index in memory: about 3 million changes on a node of 512 MiB, and 50 million on one of 4 GiB. From four times that, random keys cost more steps again, but 250 to 500 times fewer than before.
+**What is left.** A spill is bounded by an eighth of the free disk, and by its index in memory: about 3 million changes on a node of 512 MiB, and 50 million on one of 4 GiB. From twice that, random keys cost more steps again, but 250 to 500 times fewer than before.
 The part of one timestamp that outgrows memory is read from the ranges. Tables that 0.4 wrote have no earliest timestamp until they are compacted, and nodes of 0.4 report no steps.
 
 ## A restore

@@ -28,7 +28,7 @@ const (
 	// itemBytes is about what an item takes beside its key and its value.
 	itemBytes = 160
 	// A round that spills aims at a change for every aimedSteps. It follows one that took sparseSteps for each that memory held, or for leastChanges.
-	aimedSteps, sparseSteps, leastChanges = 4, 8, 1024
+	aimedSteps, sparseSteps, leastChanges = 2, 8, 1024
 	// To ask a range costs about as much as rangeSteps.
 	rangeSteps = 128
 )
@@ -111,8 +111,9 @@ type Round struct {
 	size    int64
 	// shortened is set once it has dropped changes. Those that it keeps must then not keep their pages alive.
 	shortened bool
-	// spill, unless it is nil, takes what does not fit.
-	spill *spill
+	// spill, unless it is nil, takes what does not fit. halved is set once that has had too much.
+	spill  *spill
+	halved bool
 	// latest is the time that it was given, and steps is the ranges' work.
 	latest, steps int64
 	// besides is the memory of what the cursor has read ahead.
@@ -238,6 +239,7 @@ func (r *Round) spillRun() {
 		s.through = r.cursor.since
 	} else if s.exceeds(r.cursor.quota) {
 		s.halve()
+		r.halved = true
 	}
 	clear(r.changes)
 	r.changes, r.size, r.through = r.changes[:0], 0, min(r.through, s.through)
@@ -336,6 +338,9 @@ func (r *Round) plan(found, held int64) {
 	c.far, c.quota = 0, 2*r.steps/aimedSteps
 	if length > 0 && r.through < r.latest && r.steps > sparseSteps*max(held, leastChanges) {
 		worthwhile := float64(length) * float64(r.steps) / float64(aimedSteps*max(found, 1))
+		if r.halved {
+			worthwhile = min(worthwhile, float64(length))
+		}
 		c.far = int64(min(worthwhile, float64(max((r.latest-r.through)/aimedSteps, 2*length))))
 	}
 }

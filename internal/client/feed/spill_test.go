@@ -61,7 +61,7 @@ func (f *fakeFile) Close() { f.files, f.used = f.files-1, f.used-int64(len(f.dat
 
 // catchUp reads a backlog of keys that were written in random order, so that each round passes over all of them. Change i is at the time of i.
 func catchUp(t *testing.T, backlog int, timeOf func(i int) int64, disk *fakeDisk) (steps, sent int) {
-	const room, pageItems = 256 << 10, 50
+	const room, pageItems = 512 << 10, 50
 	items := make([]*seampb.Item, backlog)
 	for key, i := range rand.New(rand.NewPCG(1, 2)).Perm(backlog) {
 		items[key] = &seampb.Item{Key: binary.BigEndian.AppendUint32(nil, uint32(key)), Modified: timeOf(i), Version: int64(i)}
