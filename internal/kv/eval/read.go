@@ -55,12 +55,14 @@ func gather(v *mvcc.View, at int64, read *seampb.Read, out *seampb.Response) err
 		})
 	case seampb.Read_SCAN, seampb.Read_KEYS:
 		return list(v, at, read, out)
-	case seampb.Read_COUNT, seampb.Read_DIGEST:
+	case seampb.Read_COUNT:
+		count, err := v.Count(at)
+		out.Count += count
+		return err
+	case seampb.Read_DIGEST:
 		return v.Scan(at, func(item *seampb.Item) bool {
 			out.Count++
-			if read.Shape == seampb.Read_DIGEST {
-				out.Digest += digestOf(item)
-			}
+			out.Digest += digestOf(item)
 			return true
 		})
 	}

@@ -126,13 +126,19 @@ func (it *iterator) Key() []byte { return it.key }
 
 func (it *iterator) ValueAndErr() ([]byte, error) {
 	value, err := it.inPlace()
-	p, ok := pointerIn(it.key, value)
-	if !ok {
-		return value, err
-	} else if it.values == nil {
+	if p, ok := pointerIn(it.key, value); ok {
+		return it.follow(it.key, p)
+	}
+	return value, err
+}
+
+// follow reads the value of an entry that the iterator is on or has passed. It is valid until the next.
+func (it *iterator) follow(stored []byte, p valuefile.Pointer) ([]byte, error) {
+	if it.values == nil {
 		it.values = it.files.NewReader()
 	}
-	if value, err = it.values.Value(it.key, p); err != nil {
+	value, err := it.values.Value(stored, p)
+	if err != nil {
 		it.err = err
 	}
 	return value, err

@@ -14,27 +14,27 @@ import (
 const (
 	// A window's width is about how many bytes it takes of each table and buffer.
 	leastWidth, firstWidth = 256, 4 << 10
-	// A window whose items come to more than windowBytes is given up for a narrower one.
+	// A window whose entries come to more than windowBytes is given up for a narrower one. A batch of values has no more, or just one.
 	windowBytes = 512 << 10
-	// heldItemBytes is about what one takes beside its key and its value.
-	heldItemBytes = 48
+	// heldEntryBytes is about what an entry takes beside its keys and its value.
+	heldEntryBytes = 48
 )
 
 // ReverseScan is Scan from the last key to the first. The view must be from PinForScan.
 func (v *View) ReverseScan(at int64, fn func(item *seampb.Item) (more bool)) error {
 	lower, upper := v.lower, v.upper
 	defer v.narrow(lower, upper)
-	var w window
+	w := window{batch: 2} // a scan for one key also looks whether there is another
 	for end, width := upper, firstWidth; bytes.Compare(lower, end) < 0; {
 		start := v.gaps.skipBack(keys.Span{Start: lower, End: end}, at)
 		if v.narrow(lower, end); bytes.Compare(lower, start) < 0 {
 			start = greater(lower, v.back(start, width))
 		}
 		v.narrow(start, end)
-		w.items, w.data = w.items[:0], w.data[:0]
+		w.entries, w.data = w.entries[:0], w.data[:0]
 		fits := true
-		if err := v.Scan(at, func(item *seampb.Item) bool {
-			w.add(item)
+		if err := v.eachLive(cursor{it: v.it, outlines: true}, at, func(key []byte, _ Version) bool {
+			w.add(key, v.it)
 			fits = w.size() <= windowBytes || width == leastWidth
 			return fits
 		}); err != nil {
@@ -44,9 +44,11 @@ func (v *View) ReverseScan(at int64, fn func(item *seampb.Item) (more bool)) err
 			width = max(width/4, leastWidth)
 			continue
 		}
-		if end = start; !w.giveBackwards(fn) {
-			break
-		} else if w.size() < windowBytes/4 {
+		if more, err := w.giveBackwards(v.it, fn); !more {
+			return err
+		}
+		end = start
+		if w.size() < windowBytes/4 {
 			width = min(2*width, math.MaxInt32)
 		}
 	}
@@ -74,32 +76,72 @@ func (v *View) back(end []byte, width int) []byte {
 	return start
 }
 
-// A window has copies of items. Their keys and values lie end to end in data.
+// A window has copies of entries, which lie end to end in data. A value that is in a file is read only
+// when its turn is near, since one block of a table can point to hundreds of the largest.
 type window struct {
-	items []heldItem
-	data  []byte
+	entries []heldEntry
+	data    []byte
+	// The values are read in batches, forward, as their files are best read. The next batch has up to so many entries.
+	batch    int
+	versions []Version
+	values   []byte
 }
 
-type heldItem struct {
-	keyAt, valueAt, end        int
-	modified, created, version int64
+// A heldEntry has the places in data of a key, its stored key, and its version or a pointer to that.
+type heldEntry struct {
+	keyAt, storedAt, valueAt, end int
+	// size is that of the whole version.
+	size int
 }
 
-func (w *window) size() int { return len(w.data) + heldItemBytes*len(w.items) }
+func (w *window) size() int { return len(w.data) + heldEntryBytes*len(w.entries) }
 
-func (w *window) add(item *seampb.Item) {
+// add copies the entry that an iterator is on.
+func (w *window) add(key []byte, it *iterator) {
+	value, _ := it.inPlace() // the cursor has read it
 	at := len(w.data)
-	w.data = append(append(w.data, item.Key...), item.Value...)
-	w.items = append(w.items, heldItem{at, at + len(item.Key), len(w.data), item.Modified, item.Created, item.Version})
+	w.data = append(append(append(w.data, key...), it.Key()...), value...)
+	w.entries = append(w.entries, heldEntry{at, at + len(key), len(w.data) - len(value), len(w.data), it.size()})
 }
 
-func (w *window) giveBackwards(fn func(*seampb.Item) bool) (more bool) {
+func (w *window) giveBackwards(it *iterator, fn func(*seampb.Item) bool) (more bool, _ error) {
 	item := new(seampb.Item)
-	for _, h := range slices.Backward(w.items) {
-		item.Key, item.Value = w.data[h.keyAt:h.valueAt:h.valueAt], w.data[h.valueAt:h.end:h.end]
-		if item.Modified, item.Created, item.Version = h.modified, h.created, h.version; !fn(item) {
-			return false
+	for left := w.entries; len(left) > 0; w.batch = min(2*w.batch, windowBytes) {
+		first := len(left) - 1
+		for size := left[first].size; first > 0 && len(left)-first < w.batch && size+left[first-1].size <= windowBytes; first-- {
+			size += left[first-1].size
 		}
+		if err := w.load(it, left[first:]); err != nil {
+			return false, err
+		}
+		for i, h := range slices.Backward(left[first:]) {
+			if !fn(w.versions[i].lend(w.data[h.keyAt:h.storedAt:h.storedAt], item)) {
+				return false, nil
+			}
+		}
+		left = left[:first]
 	}
-	return true
+	return true, nil
+}
+
+// load puts a batch's versions in the place of the last one's.
+func (w *window) load(it *iterator, batch []heldEntry) error {
+	w.versions, w.values = w.versions[:0], w.values[:0]
+	for _, h := range batch {
+		stored, data := w.data[h.storedAt:h.valueAt], w.data[h.valueAt:h.end]
+		if p, ok := pointerIn(stored, data); ok {
+			value, err := it.follow(stored, p)
+			if err != nil {
+				return err
+			}
+			w.values = append(w.values, value...)
+			data = w.values[len(w.values)-len(value):]
+		}
+		version, err := decodeVersion(timestampOf(stored), slices.Clip(data))
+		if err != nil {
+			return err
+		}
+		w.versions = append(w.versions, version)
+	}
+	return nil
 }

@@ -19,8 +19,22 @@ const (
 // Scan calls fn, in order, for the keys that had a value at a timestamp, until
 // it returns false. The item and its bytes are valid only during the call.
 func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
-	item, more := new(seampb.Item), true
-	s := scanner{View: v, cursor: v.cursor(), at: at}
+	item := new(seampb.Item)
+	return v.eachLive(v.cursor(), at, func(key []byte, version Version) bool { return fn(version.lend(key, item)) })
+}
+
+// Count returns how many keys had a value at a timestamp. It reads no value file.
+func (v *View) Count(at int64) (count uint64, _ error) {
+	err := v.eachLive(cursor{it: v.it, outlines: true}, at, func([]byte, Version) bool {
+		count++
+		return true
+	})
+	return count, err
+}
+
+// eachLive is the cursor's eachKey for the keys that had a value. The iterator is on the version during each call.
+func (v *View) eachLive(c cursor, at int64, fn func(key []byte, version Version) (more bool)) error {
+	s, more := scanner{View: v, cursor: c, at: at}, true
 	s.beginRun(v.lower, minGap)
 	err := s.eachKey(s.skip(v.lower), at, func(key []byte, version Version) bool {
 		live := v.tombstones.visible(key, version, at).Live()
@@ -33,9 +47,7 @@ func (v *View) Scan(at int64, fn func(item *seampb.Item) (more bool)) error {
 			s.leap = v.hiddenUntil(key, at)
 		}
 		if live {
-			item.Key, item.Value = key, version.Value
-			item.Modified, item.Created, item.Version = version.Timestamp, version.Created, version.Count
-			more = fn(item)
+			more = fn(key, version)
 		}
 		s.leap = greater(s.leap, s.skip(s.afterKey()))
 		return more

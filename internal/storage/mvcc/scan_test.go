@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -123,6 +124,65 @@ func TestReverseScanCostsWhatItReturns(t *testing.T) {
 	check(t, flush(e))
 	expect(Tombstones{}, "[k049999 k049998]", 500)
 	expect(Tombstones{}.Add(span("k000100", "k049999"), 20), "[k049999 k000099]", 2000)
+}
+
+// allocated returns about how many bytes some work took from the heap. No other test may run meanwhile.
+func allocated(work func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// One block of a table points to all the values.
+func TestScansHoldFewOfTheValuesThatABlockPointsTo(t *testing.T) {
+	const values, size = 64, 512 << 10
+	e := openEngine(t, vfs.NewMem())
+	putNoise(t, e, values, 1, 1, size)
+	check(t, flush(e))
+	for _, limit := range []int{1, values} {
+		var found []string
+		v := must(e.PinForScan(everything, Tombstones{}))
+		if taken := allocated(func() { found, _ = lastKeys(t, v, 1, limit) }) / size; len(found) != limit || taken > values/4 {
+			t.Errorf("it took the memory of %d values to find %q", taken, found)
+		}
+	}
+	v := must(e.PinForScan(everything, Tombstones{}))
+	defer v.Close()
+	if count := must(v.Count(1)); count != values || v.it.values != nil {
+		t.Errorf("it counted %d keys, and read values: %v", count, v.it.values != nil)
+	}
+}
+
+func TestReverseScanGivesValuesOfEverySize(t *testing.T) {
+	t.Parallel()
+	e, want := openEngine(t, vfs.NewMem()), []string{}
+	for i := range 600 {
+		b, size := e.NewBatch(), 1<<(i*7%20)+i
+		if size > 64<<10 && i%5 != 0 {
+			size = i
+		}
+		check(t, b.Put(numbered("k", i), Version{Timestamp: 9, Created: 3, Count: int64(i + 1), Value: noise(i, 9, size)}))
+		if check(t, b.Commit()); i%250 == 249 { // which leaves the last in a buffer
+			check(t, flush(e))
+		}
+	}
+	v := must(e.PinForScan(everything, Tombstones{}))
+	defer v.Close()
+	check(t, v.Scan(9, func(item *seampb.Item) bool {
+		want = append(want, string(must(item.MarshalVT())))
+		return true
+	}))
+	equal(t, len(want), 600)
+	check(t, v.ReverseScan(9, func(item *seampb.Item) bool {
+		if string(must(item.MarshalVT())) != want[len(want)-1] {
+			t.Fatalf("%s differs", item.Key)
+		}
+		want = want[:len(want)-1]
+		return true
+	}))
+	equal(t, len(want), 0)
 }
 
 // The jobs have random names, so each is written among the dead ones.

@@ -64,6 +64,13 @@ func (v Version) ItemIn(room *seampb.Item) *seampb.Item {
 	return room
 }
 
+// lend has an item show a key and v, with no copy, and returns it.
+func (v Version) lend(key []byte, item *seampb.Item) *seampb.Item {
+	item.Key, item.Value = key, v.Value
+	item.Modified, item.Created, item.Version = v.Timestamp, v.Created, v.Count
+	return item
+}
+
 // LiveSize is what a key and its value add to a range's live bytes.
 func LiveSize(key, value []byte) int64 { return int64(len(key) + len(value)) }
 
