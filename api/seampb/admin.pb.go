@@ -1137,7 +1137,10 @@ type InspectRequest struct {
 	// A store whose write-off the caller, an admin, is about to end. That only goes to the audit trail.
 	CallOff uint64 `protobuf:"varint,32,opt,name=call_off,json=callOff,proto3" json:"call_off,omitempty"`
 	// Leave the replicas out.
-	Brief         bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,31,opt,name=brief,proto3" json:"brief,omitempty"`
+	// Describe only the replicas that hold keys from start up to end. With neither, or on a node of 0.4, it is all of them.
+	Start         []byte `protobuf:"bytes,810,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,811,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,6 +1201,20 @@ func (x *InspectRequest) GetBrief() bool {
 		return x.Brief
 	}
 	return false
+}
+
+func (x *InspectRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *InspectRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 type InspectResponse struct {
@@ -2340,12 +2357,14 @@ const file_api_seampb_admin_proto_rawDesc = "" +
 	"\x05Cause\x12\v\n" +
 	"\aNETWORK\x10\x00\x12\b\n" +
 	"\x04DISK\x10\x01\x12\a\n" +
-	"\x03CPU\x10\x02\"\x80\x01\n" +
+	"\x03CPU\x10\x02\"\xaa\x01\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05audit\x18\x01 \x01(\bR\x05audit\x12\x1b\n" +
 	"\twrite_off\x18\x1e \x01(\x04R\bwriteOff\x12\x19\n" +
 	"\bcall_off\x18  \x01(\x04R\acallOff\x12\x14\n" +
-	"\x05brief\x18\x1f \x01(\bR\x05briefJ\x04\b2\x103J\x04\b3\x104\"\xb5\x04\n" +
+	"\x05brief\x18\x1f \x01(\bR\x05brief\x12\x15\n" +
+	"\x05start\x18\xaa\x06 \x01(\fR\x05start\x12\x11\n" +
+	"\x03end\x18\xab\x06 \x01(\fR\x03endJ\x04\b2\x103J\x04\b3\x104\"\xb5\x04\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x120\n" +

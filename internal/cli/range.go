@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -65,34 +66,78 @@ func newRangeList() *cobra.Command {
 		Short: "List the ranges, where they are, and why each is not merging",
 		Long: `List the ranges in key order, as their replicas describe them. SIZE is live data,
 and STORED adds history and request records. The last column says
-why a range is not absorbing its right neighbor.`,
-	}, requestTimeout, func(ctx context.Context, s *session, _ []string) error {
-		survey, err := s.admin.Survey(ctx)
-		if err != nil {
-			return err
-		}
-		ranges := []rangeJSON{}
-		for i, mergeStatus := range s.admin.MergeStatus(ctx, survey, survey.Ranges) {
-			ranges = append(ranges, describeRange(survey, survey.Ranges[i], mergeStatus))
-		}
+why a range is not absorbing its right neighbor. Thousands of ranges are listed a page
+at a time, and each page is as of its own moment.`,
+	}, 0, func(ctx context.Context, s *session, _ []string) error {
+		write := writeRanges
 		if s.json {
-			return printJSON(s.out, ranges)
+			write = writeRangesJSON
 		}
-		return writeRanges(s.out, ranges)
+		return write(s.out, rangePages(ctx, s.admin))
 	})
 }
 
-func writeRanges(w io.Writer, ranges []rangeJSON) error {
-	t := newTable(w, "ID", "START", "END", "GEN", "SIZE", "STORED", "LOAD", "LEADER", "FOLLOWERS", "MERGE")
-	for _, r := range ranges {
-		followers := slices.DeleteFunc(r.Replicas, func(addr string) bool { return addr == r.Leader })
-		for _, addr := range r.Learners {
-			followers = append(followers, addr+"(learner)")
+// rangePages yields every range, in pages. An error is the last thing yielded.
+func rangePages(ctx context.Context, c *admin.Client) iter.Seq2[[]rangeJSON, error] {
+	return func(yield func([]rangeJSON, error) bool) {
+		for start, more := []byte(nil), true; more; more = len(start) > 0 {
+			var survey *admin.Survey
+			span, err := c.PageFrom(ctx, start)
+			if err == nil {
+				survey, err = c.SurveyPage(ctx, span)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			var ranges []rangeJSON
+			start = span.End
+			for i, mergeStatus := range c.MergeStatus(ctx, survey, survey.Ranges) {
+				r := survey.Ranges[i]
+				ranges = append(ranges, describeRange(survey, r, mergeStatus))
+				if keys.CompareEnds(r.End, start) > 0 { // it has merged with the next page's first
+					start = r.End
+				}
+			}
+			if !yield(ranges, ctx.Err()) || ctx.Err() != nil {
+				return
+			}
 		}
-		t.row(r.ID, shorten(r.Start), shorten(r.End), r.Generation, humanize.IBytes(uint64(max(0, r.LiveBytes))),
-			humanize.IBytes(uint64(max(0, r.StoredBytes))), r.Load, r.Leader, strings.Join(followers, ","), r.MergeStatus)
 	}
-	return t.Flush()
+}
+
+// writeRanges aligns each page by itself.
+func writeRanges(w io.Writer, pages iter.Seq2[[]rangeJSON, error]) error {
+	t := newTable(w, "ID", "START", "END", "GEN", "SIZE", "STORED", "LOAD", "LEADER", "FOLLOWERS", "MERGE")
+	for ranges, err := range pages {
+		if err != nil {
+			return err
+		}
+		for _, r := range ranges {
+			followers := slices.DeleteFunc(r.Replicas, func(addr string) bool { return addr == r.Leader })
+			for _, addr := range r.Learners {
+				followers = append(followers, addr+"(learner)")
+			}
+			t.row(r.ID, shorten(r.Start), shorten(r.End), r.Generation, humanize.IBytes(uint64(max(0, r.LiveBytes))),
+				humanize.IBytes(uint64(max(0, r.StoredBytes))), r.Load, r.Leader, strings.Join(followers, ","), r.MergeStatus)
+		}
+		if err := t.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeRangesJSON prints nothing unless it has them all.
+func writeRangesJSON(w io.Writer, pages iter.Seq2[[]rangeJSON, error]) error {
+	all := []rangeJSON{}
+	for ranges, err := range pages {
+		if err != nil {
+			return err
+		}
+		all = append(all, ranges...)
+	}
+	return printJSON(w, all)
 }
 
 // shorten keeps one long key from widening a whole table.

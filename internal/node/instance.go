@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
@@ -283,12 +284,19 @@ func (s served) Leaders() int { return s.Stats().Leaders }
 func (s served) Inspect(req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
 	stats := s.Stats()
 	resp = &seampb.InspectResponse{
-		Store: s.ID(), Replicas: s.Replicas(), StagedBytes: stats.StagedBytes, SyncSeconds: stats.Pace.Waits[peers.Disk].Seconds(),
+		Store: s.ID(), StagedBytes: stats.StagedBytes, SyncSeconds: stats.Pace.Waits[peers.Disk].Seconds(),
 		Activity: &seampb.Activity{
 			Reads: stats.Reads, FollowerReads: stats.FollowerReads, Writes: stats.Writes,
 			Splits: stats.Splits, Merges: stats.Merges,
 			SnapshotsApplied: stats.SnapshotsApplied, ReplicasSubsumed: stats.ReplicasSubsumed,
 		},
+	}
+	switch {
+	case req.Brief:
+	case len(req.Start) > 0 || len(req.End) > 0:
+		resp.Replicas = s.ReplicasIn(keys.Span{Start: req.Start, End: req.End})
+	default:
+		resp.Replicas = s.Replicas()
 	}
 	if req.Audit {
 		resp.Problems, err = s.Audit()

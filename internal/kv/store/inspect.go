@@ -98,9 +98,19 @@ func (s *Store) SetFree(free, total uint64) {
 func (s *Store) Space() storeenv.Space { return s.env.Space() }
 
 // Replicas describes every replica that is not destroyed.
-func (s *Store) Replicas() []*seampb.ReplicaInfo {
-	var infos []*seampb.ReplicaInfo
-	for _, r := range s.index.all() {
+func (s *Store) Replicas() []*seampb.ReplicaInfo { return infosOf(s.index.all()) }
+
+// ReplicasIn is Replicas for those that hold keys of a span.
+func (s *Store) ReplicasIn(span keys.Span) []*seampb.ReplicaInfo {
+	var holders []*replica.Replica
+	for _, h := range s.index.overlapping(span) {
+		holders = append(holders, h.Value)
+	}
+	return infosOf(holders)
+}
+
+func infosOf(replicas []*replica.Replica) (infos []*seampb.ReplicaInfo) {
+	for _, r := range replicas {
 		if r.View().State < lifecycle.Destroyed {
 			infos = append(infos, r.Info())
 		}

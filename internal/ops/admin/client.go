@@ -275,8 +275,13 @@ func (c *Client) routes(ctx context.Context) (*seampb.RoutesResponse, error) {
 }
 
 func (c *Client) routesOf(ctx context.Context, span keys.Span) (*seampb.RoutesResponse, error) {
+	return c.firstRoutes(ctx, span, 0)
+}
+
+// firstRoutes returns all of a span's if the limit is 0.
+func (c *Client) firstRoutes(ctx context.Context, span keys.Span, limit uint32) (*seampb.RoutesResponse, error) {
 	return callAny(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*seampb.RoutesResponse, error) {
-		resp, err := seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End})
+		resp, err := seampb.NewKVClient(conn).Routes(ctx, &seampb.RoutesRequest{Start: span.Start, End: span.End, Limit: limit})
 		return resp, cmp.Or(err, c.recognize(resp.GetCluster()))
 	})
 }

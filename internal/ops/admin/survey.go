@@ -24,10 +24,14 @@ const (
 	surveyPause = 100 * time.Millisecond
 	// describeAtOnce bounds the questions that wait at one node.
 	describeAtOnce = 256
+	// A page has about so many ranges, so that each node answers for it well within its time.
+	pageRanges = 8192
 )
 
 // Survey is what the nodes said of themselves, at about the same time.
 type Survey struct {
+	// Span is the keys whose ranges were asked about.
+	Span   keys.Span
 	Status *seampb.StatusResponse
 	// Nodes are in the order of Status.Nodes.
 	Nodes []*Node
@@ -56,10 +60,22 @@ type Range struct {
 	Replicas map[uint64]*seampb.ReplicaInfo
 }
 
-// Survey asks every live node for its replicas. Nodes answer at different
-// moments, so it tries a few times for ranges that all have leaders and tile the
-// keyspace.
-func (c *Client) Survey(ctx context.Context) (*Survey, error) {
+// Survey is [Client.SurveyPage] for the whole keyspace.
+func (c *Client) Survey(ctx context.Context) (*Survey, error) { return c.SurveyPage(ctx, keys.Span{}) }
+
+// PageFrom returns a span that begins at a key, and seems to have as many ranges as one survey should. The last has no end.
+func (c *Client) PageFrom(ctx context.Context, start []byte) (keys.Span, error) {
+	page := keys.Span{Start: start}
+	known, err := c.firstRoutes(ctx, page, pageRanges)
+	if routes := known.GetRoutes(); len(routes) >= pageRanges {
+		page.End = routes[len(routes)-1].Range.End
+	}
+	return page, err
+}
+
+// SurveyPage asks every live node for its replicas in a span. Nodes answer at different
+// moments, so it tries a few times for ranges that all have leaders and tile the span.
+func (c *Client) SurveyPage(ctx context.Context, span keys.Span) (*Survey, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
@@ -73,14 +89,14 @@ func (c *Client) Survey(ctx context.Context) (*Survey, error) {
 	}
 	var hints *seampb.RoutesResponse
 	for try := 1; ; try++ {
-		c.inspectAll(ctx, nodes)
-		s := Assemble(status, nodes, hints.GetRoutes())
+		c.inspectAll(ctx, span, nodes)
+		s := Assemble(span, status, nodes, hints.GetRoutes())
 		if s.settled() || try == surveyTries {
 			return s, ctx.Err()
 		}
 		// A range with no replica in reach is known only to the directory.
 		if len(s.Seams()) > 0 {
-			if hints, err = c.routes(ctx); err != nil {
+			if hints, err = c.routesOf(ctx, span); err != nil {
 				return nil, err
 			}
 		}
@@ -88,7 +104,7 @@ func (c *Client) Survey(ctx context.Context) (*Survey, error) {
 	}
 }
 
-func (c *Client) inspectAll(ctx context.Context, nodes []*Node) {
+func (c *Client) inspectAll(ctx context.Context, span keys.Span, nodes []*Node) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	var wg sync.WaitGroup
@@ -97,7 +113,7 @@ func (c *Client) inspectAll(ctx context.Context, nodes []*Node) {
 			continue
 		}
 		wg.Go(func() {
-			n.Report, n.Err = c.Inspect(ctx, n.Addr, &seampb.InspectRequest{})
+			n.Report, n.Err = c.Inspect(ctx, n.Addr, &seampb.InspectRequest{Start: span.Start, End: span.End})
 			if n.Err == nil && n.Report.Store != n.Store {
 				n.Report, n.Err = nil, fmt.Errorf("%s is now store %d", n.Addr, n.Report.Store)
 			}
@@ -106,9 +122,9 @@ func (c *Client) inspectAll(ctx context.Context, nodes []*Node) {
 	wg.Wait()
 }
 
-// Assemble makes a survey of the nodes' reports, and of routes known otherwise.
-func Assemble(status *seampb.StatusResponse, nodes []*Node, hints []*seampb.Route) *Survey {
-	s := &Survey{Status: status, Nodes: nodes, byStore: map[uint64]*Node{}}
+// Assemble makes a survey of a span from the nodes' reports, and from routes known otherwise.
+func Assemble(span keys.Span, status *seampb.StatusResponse, nodes []*Node, hints []*seampb.Route) *Survey {
+	s := &Survey{Span: span, Status: status, Nodes: nodes, byStore: map[uint64]*Node{}}
 	newest := map[uint64]*seampb.Route{}
 	learn := func(r *seampb.Route) {
 		// An uninitialized replica knows its range's ID and no more.
@@ -131,13 +147,15 @@ func Assemble(status *seampb.StatusResponse, nodes []*Node, hints []*seampb.Rout
 	for _, r := range hints {
 		learn(r)
 	}
+	maps.DeleteFunc(newest, func(_ uint64, r *seampb.Route) bool { return !r.Range.Span().Overlaps(span) })
+	firstKey := func(d *seampb.Descriptor) []byte { return d.Span().Intersect(span).Start }
 	routes := slices.SortedFunc(maps.Values(newest), func(a, b *seampb.Route) int {
-		return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), cmp.Compare(b.Range.Generation, a.Range.Generation))
+		return cmp.Or(bytes.Compare(firstKey(a.Range), firstKey(b.Range)), cmp.Compare(b.Range.Generation, a.Range.Generation))
 	})
 	var left *seampb.Descriptor
 	for _, r := range routes {
-		// A range is no more once a newer one holds its first key (R6).
-		if d := r.Range; left == nil || left.Generation <= d.Generation || !left.Span().Contains(d.Start) {
+		// A range has left the span once a newer one holds its first key there (R6).
+		if d := r.Range; left == nil || left.Generation <= d.Generation || !left.Span().Contains(firstKey(d)) {
 			s.Ranges, left = append(s.Ranges, newRange(d, replicas[d.Id])), d
 		}
 	}
@@ -229,14 +247,15 @@ func (s *Survey) Addr(store uint64) string {
 
 // Seams describes each place where one range does not start at the end of the last.
 func (s *Survey) Seams() (faults []string) {
-	if len(s.Ranges) == 0 {
-		return []string{"there are no ranges"}
-	}
 	gap := func(start, end []byte) {
 		faults = append(faults, fmt.Sprintf("no range holds %v", keys.Span{Start: start, End: end}))
 	}
-	if first := s.Ranges[0]; len(first.Start) > 0 {
-		gap(nil, first.Start)
+	if len(s.Ranges) == 0 {
+		gap(s.Span.Start, s.Span.End)
+		return faults
+	}
+	if first := s.Ranges[0]; bytes.Compare(s.Span.Start, first.Start) < 0 {
+		gap(s.Span.Start, first.Start)
 	}
 	for i, right := range s.Ranges[1:] {
 		if left := s.Ranges[i]; left.Span().Overlaps(right.Span()) {
@@ -245,8 +264,8 @@ func (s *Survey) Seams() (faults []string) {
 			gap(left.End, right.Start)
 		}
 	}
-	if last := s.Ranges[len(s.Ranges)-1]; len(last.End) > 0 {
-		gap(last.End, nil)
+	if last := s.Ranges[len(s.Ranges)-1]; keys.CompareEnds(last.End, s.Span.End) < 0 {
+		gap(last.End, s.Span.End)
 	}
 	return faults
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // describing is a node that gives every request the same answer.
@@ -34,6 +35,21 @@ func TestMergeStatusFollowsALeaderThatHasMoved(t *testing.T) {
 	s := &Survey{byStore: map[uint64]*Node{1: {NodeStatus: &seampb.NodeStatus{Addr: former}}, 2: {NodeStatus: &seampb.NodeStatus{Addr: present}}}}
 	if got := c.MergeStatus(t.Context(), s, []*Range{{Descriptor: route.Range, Leader: 1}}); got[0] != "the last range" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// Range 2 was absorbed, and its successor then split. What holds its first key now is in the page before.
+func TestPageLeavesOutARangeThatHasLeftIt(t *testing.T) {
+	route := func(id, generation uint64, start, end string) *seampb.Route {
+		return &seampb.Route{Range: &seampb.Descriptor{Id: id, Generation: generation, Start: []byte(start), End: []byte(end), Members: []*seampb.Member{{Store: 1}}}}
+	}
+	page := keys.Span{Start: []byte("m"), End: []byte("t")}
+	s := Assemble(page, nil, nil, []*seampb.Route{route(2, 1, "f", "p"), route(3, 3, "k", "p"), route(4, 1, "p", "t"), route(5, 1, "t", "")})
+	if len(s.Ranges) != 2 || s.Ranges[0].Id != 3 || s.Seams() != nil {
+		t.Errorf("it has %v, with the seams %q", s.Ranges, s.Seams())
+	}
+	if s = Assemble(page, nil, nil, []*seampb.Route{route(6, 1, "n", "s")}); len(s.Seams()) != 2 {
+		t.Errorf("the seams are %q", s.Seams())
 	}
 }
 

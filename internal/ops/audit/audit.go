@@ -9,6 +9,9 @@
 // findings are final at first sight, because no change explains them: two
 // digests of one span at one timestamp that differ, and two overlapping
 // descriptors of one generation.
+//
+// A survey is of one page of the keyspace, so neither its time nor its memory
+// grows with the cluster. A later round surveys only the pages that are unfinished.
 package audit
 
 import (
@@ -29,7 +32,8 @@ const roundPause = 200 * time.Millisecond
 
 // Cluster is the part of admin.Client that an audit uses.
 type Cluster interface {
-	Survey(ctx context.Context) (*admin.Survey, error)
+	PageFrom(ctx context.Context, start []byte) (keys.Span, error)
+	SurveyPage(ctx context.Context, span keys.Span) (*admin.Survey, error)
 	Inspect(ctx context.Context, addr string, req *seampb.InspectRequest) (*seampb.InspectResponse, error)
 	ReadAll(ctx context.Context, addr string, reads []*seampb.Read) ([]*seampb.Response, error)
 	CheckRange(ctx context.Context, addr string, key []byte, store uint64) error
@@ -66,41 +70,41 @@ type Report struct {
 // Run audits a cluster. An error means that it could not be examined at all.
 func Run(ctx context.Context, c Cluster, opts Options) (*Report, error) {
 	a := &audit{cluster: c, opts: opts, report: Report{Unreachable: []string{}, Problems: []string{}}}
-	pending := []task{{Span: keys.Span{}}}
-	tiled := false
-	var s *admin.Survey
-	for progressed := time.Now(); ; time.Sleep(roundPause) {
-		var err error
-		if s, err = c.Survey(ctx); err != nil {
+	var pages []*page
+	for start, more := []byte(nil), true; more; more = len(start) > 0 {
+		span, err := c.PageFrom(ctx, start)
+		if err != nil {
 			return nil, err
 		}
-		a.problem(conflicts(s)...)
-		tiled = tiled || len(s.Seams()) == 0
+		pages, start = append(pages, &page{Span: span, pending: []task{{Span: span}}}), span.End
+	}
+	var last *admin.Survey
+	for unfinished, progressed := slices.Clone(pages), time.Now(); ; time.Sleep(roundPause) {
 		before := a.done
-		pending = a.compare(ctx, s, pending)
+		for _, p := range unfinished {
+			var err error
+			if last, err = c.SurveyPage(ctx, p.Span); err != nil {
+				return nil, err
+			}
+			a.examine(ctx, p, last)
+		}
 		if a.done > before {
 			progressed = time.Now()
 		}
-		if tiled && len(pending) == 0 || time.Since(progressed) >= opts.StallTimeout {
+		unfinished = slices.DeleteFunc(unfinished, (*page).finished)
+		if len(unfinished) == 0 || time.Since(progressed) >= opts.StallTimeout {
 			break
 		}
 	}
-	if !tiled {
-		a.problem(s.Seams()...)
+	a.report.Complete = a.report.Skipped == 0
+	for _, p := range pages {
+		a.conclude(p)
 	}
-	for _, f := range pending {
-		a.problem(fmt.Sprintf("%v could not be verified: %v", f.Span, f.why))
-	}
-	for _, r := range s.Ranges {
-		if r.Info.GetDisputed() { // its members may all agree, and the replica that differs be one no longer
-			a.problem(fmt.Sprintf("range %d %v is disputed, and its leader's log names the stores that differ", r.Id, r.Span()))
-		}
-	}
-	a.disks(ctx, s)
+	a.disks(ctx, last)
+	slices.Sort(a.report.Unreachable)
 	slices.Sort(a.report.Problems)
 	a.report.Problems = slices.Compact(a.report.Problems)
-	a.report.Ranges, a.report.OK = len(s.Ranges), len(a.report.Problems) == 0
-	a.report.Complete = len(pending) == 0 && a.report.Skipped == 0
+	a.report.OK = len(a.report.Problems) == 0
 	return &a.report, ctx.Err()
 }
 
@@ -110,8 +114,59 @@ type audit struct {
 
 	mu     sync.Mutex
 	report Report
-	// done and left count spans.
+	// done counts spans, and left those of the present page.
 	done, left int
+}
+
+// A page is a part of the keyspace, with what is kept of its last survey.
+type page struct {
+	keys.Span
+	pending []task
+	// tiled is set once any survey has found no seams.
+	tiled           bool
+	seams, disputes []string
+	// ranges counts those that begin in it.
+	ranges int
+}
+
+func (p *page) finished() bool { return p.tiled && len(p.pending) == 0 }
+
+// examine verifies what it can of a page, by a new survey of that.
+func (a *audit) examine(ctx context.Context, p *page, s *admin.Survey) {
+	a.problem(conflicts(s)...)
+	p.seams, p.disputes, p.ranges = s.Seams(), nil, 0
+	p.tiled = p.tiled || len(p.seams) == 0
+	for _, r := range s.Ranges {
+		if p.Contains(r.Start) {
+			p.ranges++
+		}
+		if r.Info.GetDisputed() { // its members may all agree, and the replica that differs be one no longer
+			p.disputes = append(p.disputes, fmt.Sprintf("range %d %v is disputed, and its leader's log names the stores that differ", r.Id, r.Span()))
+		}
+	}
+	p.pending = a.compare(ctx, s, p.pending)
+}
+
+// conclude reports a page that will be examined no more.
+func (a *audit) conclude(p *page) {
+	if !p.tiled {
+		a.problem(p.seams...)
+	}
+	for _, f := range p.pending {
+		a.problem(fmt.Sprintf("%v could not be verified: %v", f.Span, f.why))
+	}
+	a.problem(p.disputes...)
+	a.report.Ranges += p.ranges
+	a.report.Complete = a.report.Complete && len(p.pending) == 0
+}
+
+// noteUnreachable names a node once, however many surveys have missed it.
+func (a *audit) noteUnreachable(addr string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !slices.Contains(a.report.Unreachable, addr) {
+		a.report.Unreachable = append(a.report.Unreachable, addr)
+	}
 }
 
 func (a *audit) problem(problems ...string) {
@@ -155,7 +210,7 @@ func (a *audit) disks(ctx context.Context, s *admin.Survey) {
 	for _, n := range s.Nodes {
 		if n.Report == nil {
 			if n.State != seampb.NodeStatus_GONE || n.Replicas > 0 {
-				a.report.Unreachable = append(a.report.Unreachable, s.Addr(n.Store))
+				a.noteUnreachable(s.Addr(n.Store))
 			}
 			continue
 		}
@@ -179,7 +234,7 @@ func (a *audit) disks(ctx context.Context, s *admin.Survey) {
 func (a *audit) orphans(ctx context.Context, addr string) (problems []string) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
-	resp, err := a.cluster.Inspect(ctx, addr, &seampb.InspectRequest{Audit: true})
+	resp, err := a.cluster.Inspect(ctx, addr, &seampb.InspectRequest{Audit: true, Brief: true})
 	if err != nil {
 		return []string{fmt.Sprintf("a disk could not be examined: %v", err)}
 	}

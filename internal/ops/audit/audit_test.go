@@ -29,6 +29,8 @@ type model struct {
 	// checked has the keys whose ranges were told to compare their replicas.
 	checked   []string
 	exchanges int
+	// surveyed has the first keys of the pages, which end at pageEnds.
+	pageEnds, surveyed []string
 }
 
 func (m *model) CheckRange(_ context.Context, addr string, key []byte, store uint64) error {
@@ -53,9 +55,18 @@ func (m *model) tile(generation uint64, starts ...string) *model {
 	return m
 }
 
-func (m *model) Survey(context.Context) (*admin.Survey, error) {
+func (m *model) PageFrom(_ context.Context, start []byte) (keys.Span, error) {
+	page := keys.Span{Start: start}
+	if i := slices.IndexFunc(m.pageEnds, func(end string) bool { return end > string(start) }); i >= 0 {
+		page.End = []byte(m.pageEnds[i])
+	}
+	return page, nil
+}
+
+func (m *model) SurveyPage(_ context.Context, span keys.Span) (*admin.Survey, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.surveyed = append(m.surveyed, string(span.Start))
 	var nodes []*admin.Node
 	for i, addr := range []string{"a", "b", "c"} {
 		n := &admin.Node{NodeStatus: &seampb.NodeStatus{Store: uint64(i + 1), Addr: addr}}
@@ -72,7 +83,7 @@ func (m *model) Survey(context.Context) (*admin.Survey, error) {
 			m.report(addr, n.Report)
 		}
 	}
-	return admin.Assemble(&seampb.StatusResponse{}, nodes, nil), nil
+	return admin.Assemble(span, &seampb.StatusResponse{}, nodes, nil), nil
 }
 
 func (m *model) Inspect(_ context.Context, addr string, _ *seampb.InspectRequest) (*seampb.InspectResponse, error) {
@@ -136,6 +147,42 @@ func TestSoundCluster(t *testing.T) {
 		starts = append(starts, fmt.Sprintf("m%04d", i))
 	}
 	if r := run(t, new(model).tile(1, starts...)); !r.OK || !r.Complete || r.Ranges != 8000 || r.Replicas != 24000 || r.Keys != 26 {
+		t.Errorf("%+v", r)
+	}
+}
+
+// One page ends within a range, as it does if that has merged.
+func TestOnlyUnfinishedPagesAreSurveyedAgain(t *testing.T) {
+	m, failures := new(model).tile(1, "d", "h", "p", "t"), 2
+	m.pageEnds = []string{"h", "r"}
+	m.read = func(_ string, read *seampb.Read, _ *seampb.Response) error {
+		if string(read.Key) == "h" && failures > 0 {
+			failures--
+			return errors.New("not yet")
+		}
+		return nil
+	}
+	if r := run(t, m); !r.OK || !r.Complete || r.Ranges != 5 || r.Keys != 26 || !slices.Equal(m.surveyed, []string{"", "h", "r", "h"}) {
+		t.Errorf("it surveyed from %q, and found %+v", m.surveyed, r)
+	}
+}
+
+func TestFindingsOfEveryPageAreReported(t *testing.T) {
+	m := new(model).tile(1, "d", "h", "p", "t")
+	m.pageEnds, m.ranges = []string{"h", "p"}, slices.Delete(m.ranges, 1, 2)
+	m.report = func(addr string, r *seampb.InspectResponse) {
+		r.Replicas[1].Disputed = true
+	}
+	m.read = func(string, *seampb.Read, *seampb.Response) error {
+		if m.down = ""; len(m.surveyed) == 1 {
+			m.down = "c" // for the second page alone
+		}
+		return nil
+	}
+	r := run(t, m)
+	found := strings.Join(r.Problems, "\n")
+	if r.Complete || r.Skipped != 1 || !slices.Equal(r.Unreachable, []string{"c"}) || len(r.Problems) != 3 ||
+		!strings.Contains(found, "no range holds") || !strings.Contains(found, "is disputed") {
 		t.Errorf("%+v", r)
 	}
 }

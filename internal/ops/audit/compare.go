@@ -50,7 +50,7 @@ type task struct {
 }
 
 // compare verifies what it can of the pending spans, and returns the rest.
-func (a *audit) compare(ctx context.Context, s *admin.Survey, pending []task) []task {
+func (a *audit) compare(ctx context.Context, s *admin.Survey, pending []task) (failed []task) {
 	var tasks []task
 	for _, p := range pending {
 		tasks = append(tasks, divide(s.Ranges, p.Span)...)
@@ -67,7 +67,12 @@ func (a *audit) compare(ctx context.Context, s *admin.Survey, pending []task) []
 		wg.Go(func() { a.verifyAll(ctx, s, led) })
 	}
 	wg.Wait()
-	return slices.DeleteFunc(tasks, func(t task) bool { return t.why == nil })
+	for _, t := range tasks {
+		if t.why != nil { // without its range, which would keep the survey
+			failed = append(failed, task{Span: t.Span, why: t.why})
+		}
+	}
+	return failed
 }
 
 // divide cuts a span at the boundaries of ranges.
@@ -189,6 +194,7 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, batch []*task) erro
 	for _, store := range followers(batch[0].of) {
 		n := s.Node(store)
 		if n == nil || n.Report == nil {
+			a.noteUnreachable(s.Addr(store))
 			skipped++
 			continue
 		}

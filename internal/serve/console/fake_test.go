@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/ops/admin"
 )
 
@@ -112,5 +113,5 @@ func (f *fleet) Survey(context.Context) (*admin.Survey, error) {
 	}
 	down := nodes[f.nodes-1]
 	down.State, down.Report, down.Err = seampb.NodeStatus_SILENT, nil, errors.New("silent")
-	return admin.Assemble(status, nodes, nil), nil
+	return admin.Assemble(keys.Span{}, status, nodes, nil), nil
 }

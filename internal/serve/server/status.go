@@ -207,9 +207,6 @@ func (s *Server) Inspect(ctx context.Context, req *seampb.InspectRequest) (resp 
 	} else if err != nil {
 		return nil, err
 	}
-	if req.Brief {
-		resp.Replicas = nil
-	}
 	resp.Addr, resp.Draining = s.cfg.Addr, s.Draining()
 	own := s.Activity()
 	resp.Activity.ReadSeconds, resp.Activity.WriteSeconds, resp.Activity.Errors = own.ReadSeconds, own.WriteSeconds, own.Errors
