@@ -41,11 +41,12 @@ func (c *Client) Count(ctx context.Context, start, end []byte, options ...ReadOp
 // the cluster, so that only a few are in memory at once. There is at least one,
 // and any may be empty; More and Next are not set. An error is the last thing
 // yielded. It is [ErrTooOld] if the loop outlasts the kept history.
+// Its timestamp is as with [ForPaging].
 func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Page, error] {
 	return (*impl.Client)(c).Pages(ctx, start, end, options...)
 }
 
-// Iterate is [Client.Pages], one item at a time.
+// Iterate is [Client.Pages], one item at a time. With a [Limit] it involves only the ranges that it reads.
 func (c *Client) Iterate(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Item, error] {
 	return (*impl.Client)(c).Iterate(ctx, start, end, options...)
 }

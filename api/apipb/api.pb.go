@@ -549,7 +549,10 @@ type ScanRequest struct {
 	// The next_page_token of the page before. Keep the other fields as they were.
 	PageToken string `protobuf:"bytes,11,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Goes from the last key to the first. The span is the same.
-	Reverse       bool `protobuf:"varint,12,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Reverse bool `protobuf:"varint,12,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// No page follows one that reaches the limit. The scan then involves only the ranges that it reads.
+	// Otherwise its timestamp must serve every page, which involves all the ranges of the span.
+	StopAtLimit   bool `protobuf:"varint,13,opt,name=stop_at_limit,json=stopAtLimit,proto3" json:"stop_at_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +667,13 @@ func (x *ScanRequest) GetPageToken() string {
 func (x *ScanRequest) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
+	}
+	return false
+}
+
+func (x *ScanRequest) GetStopAtLimit() bool {
+	if x != nil {
+		return x.StopAtLimit
 	}
 	return false
 }
@@ -3690,7 +3700,7 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	"\x03_at\"_\n" +
 	"\x10BatchGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
-	"\aresults\x18\x02 \x03(\v2\x13.seam.api.v1.ResultR\aresults\"\xc7\x02\n" +
+	"\aresults\x18\x02 \x03(\v2\x13.seam.api.v1.ResultR\aresults\"\xeb\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x1f\n" +
 	"\vstart_bytes\x18\x02 \x01(\fR\n" +
@@ -3706,7 +3716,8 @@ const file_api_apipb_api_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\v \x01(\tR\tpageToken\x12\x18\n" +
-	"\areverse\x18\f \x01(\bR\areverseB\x05\n" +
+	"\areverse\x18\f \x01(\bR\areverse\x12\"\n" +
+	"\rstop_at_limit\x18\r \x01(\bR\vstopAtLimitB\x05\n" +
 	"\x03_at\"}\n" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12'\n" +

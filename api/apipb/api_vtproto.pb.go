@@ -156,6 +156,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Snapshot = m.Snapshot
 	r.PageToken = m.PageToken
 	r.Reverse = m.Reverse
+	r.StopAtLimit = m.StopAtLimit
 	if rhs := m.StartBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1551,6 +1552,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if this.Reverse != that.Reverse {
+		return false
+	}
+	if this.StopAtLimit != that.StopAtLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3458,6 +3462,16 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StopAtLimit {
+		i--
+		if m.StopAtLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Reverse {
 		i--
@@ -6407,6 +6421,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.Reverse {
 		n += 2
 	}
+	if m.StopAtLimit {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8529,6 +8546,26 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reverse = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopAtLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StopAtLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16136,6 +16173,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reverse = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopAtLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StopAtLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

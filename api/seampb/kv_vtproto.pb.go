@@ -341,6 +341,7 @@ func (m *Read) CloneVT() *Read {
 	r.Reverse = m.Reverse
 	r.Thorough = m.Thorough
 	r.IfOpen = m.IfOpen
+	r.Settled = m.Settled
 	r.Changes = m.Changes.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1403,6 +1404,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.IfOpen != that.IfOpen {
+		return false
+	}
+	if this.Settled != that.Settled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3206,6 +3210,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Settled {
+		i--
+		if m.Settled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IfOpen {
 		i--
@@ -5721,6 +5737,9 @@ func (m *Read) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IfOpen {
+		n += 3
+	}
+	if m.Settled {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9148,6 +9167,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfOpen = bool(v != 0)
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Settled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16617,6 +16656,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IfOpen = bool(v != 0)
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Settled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

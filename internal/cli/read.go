@@ -100,7 +100,7 @@ it began; but of two writes made in turn while it runs, it may show only the sec
 		if *reverse {
 			options = append(options, client.Reverse())
 		}
-		items := scanItems(ctx, c, span.Start, span.End, int(*limit), options)
+		items := c.Iterate(ctx, span.Start, span.End, append(options, client.Limit(int(*limit)))...)
 		out := bufio.NewWriter(s.out)
 		defer out.Flush()
 		if s.json {
@@ -108,26 +108,6 @@ it began; but of two writes made in turn while it runs, it may show only the sec
 		}
 		return writeItems(out, items, *keysOnly)
 	}))
-}
-
-// scanItems streams a span. A few keys are read at once instead, which involves only
-// the ranges that hold them.
-func scanItems(ctx context.Context, c *client.Client, start, end []byte, limit int, options []client.ReadOption) iter.Seq2[client.Item, error] {
-	const few = 1000
-	if options = append(options, client.Limit(limit)); limit == 0 || limit > few {
-		return c.Iterate(ctx, start, end, options...)
-	}
-	return func(yield func(client.Item, error) bool) {
-		page, err := c.Scan(ctx, start, end, options...)
-		if err != nil {
-			yield(client.Item{}, err)
-		}
-		for _, item := range page.Items {
-			if !yield(item, nil) {
-				return
-			}
-		}
-	}
 }
 
 func writeItems(w *bufio.Writer, items iter.Seq2[client.Item, error], keysOnly bool) error {

@@ -160,7 +160,7 @@ func Provisional(timestamp int64) bool { return seampb.Provisional(timestamp) }
 // by finding that what is read has not been written to since.
 func (k *call) insistOnCover() {
 	if read := k.req.Read; read.Mode == seampb.Read_AT && read.Shape != seampb.Read_BOUNDS && Provisional(read.Timestamp) {
-		read.Mode, read.IfUnchanged, read.Relay, k.target = seampb.Read_CURRENT, true, false, target{leader: true}
+		read.Mode, read.IfUnchanged, read.Relay, read.Settled, k.target = seampb.Read_CURRENT, true, false, false, target{leader: true}
 		k.insists = true
 	}
 }

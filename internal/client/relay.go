@@ -78,7 +78,7 @@ func (c *Client) Relay(read *seampb.Read, resp *seampb.Response) {
 	if !current && read.Mode != seampb.Read_AT {
 		return
 	}
-	question := question{string(rest.Start), string(rest.End), read.Shape, read.Mode, read.Timestamp, read.Confirmed, false}
+	question := question{string(rest.Start), string(rest.End), read.Shape, read.Mode, read.Timestamp, read.Confirmed, read.Settled, false}
 	if r := c.relays.join(c, question, 0); r != nil {
 		<-r.done
 		resp.Timestamp, resp.Count, resp.Resume = max(resp.Timestamp, r.timestamp), resp.Count+r.count, r.resume
@@ -105,6 +105,7 @@ type question struct {
 	mode       seampb.Read_Mode
 	timestamp  int64
 	confirmed  bool
+	settled    bool
 	fix        bool
 }
 
@@ -182,8 +183,8 @@ func (r *round) walk(c *Client, q question) {
 	defer cancel()
 	w := walk{c: c, width: maxWidth}
 	w.ask = func(ctx context.Context, piece keys.Span) (*seampb.Response, error) {
-		read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: q.shape, Mode: q.mode, Timestamp: q.timestamp, Confirmed: q.confirmed, Snapshot: true}
-		resp, err := c.newRead(ctx, read, target{leader: q.mode == seampb.Read_CURRENT}).wait()
+		read := &seampb.Read{Key: piece.Start, End: piece.End, Shape: q.shape, Mode: q.mode, Timestamp: q.timestamp, Confirmed: q.confirmed, Settled: q.settled, Snapshot: true}
+		resp, err := c.newRead(ctx, read, target{leader: q.mode == seampb.Read_CURRENT || q.settled}).wait()
 		if err == nil && len(resp.Resume) == 0 {
 			resp.Resume = piece.End
 		}

@@ -45,7 +45,6 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, options ...ReadOpt
 	if limit > 0 {
 		s.Want = min(limit, math.MaxInt32-1) + 1 // the extra one is Next
 	}
-	s.Partial = limit > 0 && !o.forPaging
 	if err := s.Run(); err != nil {
 		return Page{}, err
 	}
@@ -82,7 +81,13 @@ func (c *Client) Count(ctx context.Context, start, end []byte, options ...ReadOp
 // the cluster, so that only a few are in memory at once. There is at least one,
 // and any may be empty; More and Next are not set. An error is the last thing
 // yielded. It is [ErrTooOld] if the loop outlasts the kept history.
+// Its timestamp is as with [ForPaging].
 func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Page, error] {
+	return Stream(ctx, c, start, end, append(slices.Clip(options), ForPaging())...)
+}
+
+// Stream is for Seam's own services. It is [Client.Pages], whose timestamp is as that of [Client.Scan].
+func Stream(ctx context.Context, c *Client, start, end []byte, options ...ReadOption) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		ctx := sharingTimeout(ctx)
 		s, o, err := c.newScan(ctx, aScan, start, end, options)
@@ -110,10 +115,10 @@ func (c *Client) Pages(ctx context.Context, start, end []byte, options ...ReadOp
 	}
 }
 
-// Iterate is [Client.Pages], one item at a time.
+// Iterate is [Client.Pages], one item at a time. With a [Limit] it involves only the ranges that it reads.
 func (c *Client) Iterate(ctx context.Context, start, end []byte, options ...ReadOption) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		for page, err := range c.Pages(ctx, start, end, options...) {
+		for page, err := range Stream(ctx, c, start, end, options...) {
 			if err != nil {
 				yield(Item{}, err)
 			}
@@ -147,6 +152,9 @@ func (c *Client) newScan(ctx context.Context, kind *callKind, start, end []byte,
 		Cluster: scanner{c: c, ctx: sharingTimeout(ctx), target: o.target, covering: o.covering, coveredAt: o.coveredAt}, Span: span, Shape: seampb.Read_SCAN, Reverse: o.reverse,
 		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging, Optimistic: true,
 	}
+	// Items are not worth fetching from another zone to save an entry.
+	s.Nearby = o.target.addr != "" || o.mode == seampb.Read_RECENT || !o.target.leader && kind != aCount && c.config.Zone != ""
+	s.Partial = kind != aCount && o.limit > 0 && !o.forPaging
 	if o.keysOnly {
 		s.Shape = seampb.Read_KEYS
 	}

@@ -32,6 +32,7 @@ func (s scanner) newRead(ctx context.Context, read *seampb.Read) *call {
 	read.Describe = read.Describe || s.passesHolds
 	k := s.c.newRead(ctx, read, s.target)
 	k.covering = s.covering && read.Fresh
+	k.target.leader = k.target.leader || read.Settled
 	if s.coveredAt {
 		k.insistOnCover()
 	}

@@ -93,6 +93,62 @@ func TestPinLogsNothingInIdleRangesAndKeepsWritesOut(t *testing.T) {
 	}
 }
 
+func TestWideScanLogsNothingInIdleRanges(t *testing.T) {
+	t.Parallel()
+	_, kv := startIdle(t)
+	scan := func(want int, options ...client.ReadOption) int64 {
+		page, err := kv.Scan(t.Context(), nil, nil, options...)
+		if must(t, err); len(page.Items) != want {
+			t.Errorf("it found %d keys of %d", len(page.Items), want)
+		}
+		return page.Timestamp
+	}
+	closesWithoutEntries(t, kv, "a scan", func() int64 { return scan(idleRanges, client.Snapshot()) })
+	closesWithoutEntries(t, kv, "a scan of the past", func() int64 { return scan(idleRanges, client.At(kv.Now())) })
+	closesWithoutEntries(t, kv, "a reverse scan with a limit", func() int64 { return scan(30, client.At(kv.Now()), client.Reverse(), client.Limit(30)) })
+	closesWithoutEntries(t, kv, "a count", func() int64 {
+		count, at, err := kv.Count(t.Context(), nil, nil, client.At(kv.Now()))
+		if must(t, err); count != idleRanges {
+			t.Errorf("it counted %d keys", count)
+		}
+		return at
+	})
+}
+
+// A current scan raises each range that it involves to its timestamp.
+func TestStreamWithALimitInvolvesOnlyTheRangesThatItReads(t *testing.T) {
+	t.Parallel()
+	_, kv := startIdle(t)
+	stream := func(options ...client.ReadOption) (found string, at int64) {
+		for page, err := range client.Stream(t.Context(), kv, nil, nil, append(options, client.Limit(5))...) {
+			must(t, err)
+			for _, item := range page.Items {
+				found += string(item.Key)
+			}
+			at = page.Timestamp
+		}
+		return found, at
+	}
+	for want, direction := range map[string]client.ReadOption{"k00k01k02k03k04": {}, "k39k38k37k36k35": client.Reverse()} {
+		closesWithoutEntries(t, kv, "a stream of five keys", func() int64 {
+			for _, i := range []int{0, idleRanges - 1} {
+				_, err := kv.Put(t.Context(), idleKey(i), []byte("new"))
+				must(t, err)
+			}
+			found, at := stream(direction)
+			if found != want {
+				t.Errorf("it found %s", found)
+			}
+			return at
+		})
+	}
+	written, err := kv.Put(t.Context(), idleKey(idleRanges-1), []byte("new"))
+	must(t, err)
+	if _, at := stream(client.ForPaging()); at < written.Timestamp {
+		t.Errorf("later pages would be read at %d, and miss a write at %d", at, written.Timestamp)
+	}
+}
+
 func TestBackupSkipsIdleRangesAndHasEveryWrite(t *testing.T) {
 	t.Parallel()
 	c, kv := startIdle(t)

@@ -130,7 +130,7 @@ class AsyncClient:
         if left < 1:
             check.refuse("limit", "at least 1", limit)
         while left > 0:
-            request.limit = min(left, PAGE_ITEMS)
+            request.limit, request.stop_at_limit = min(left, PAGE_ITEMS), left <= PAGE_ITEMS
             page = await self._unary(self._new_call(timeout), "Scan", request, wire.ScanResponse)
             request.page_token, left = page.next_page_token, left - len(page.items) if page.next_page_token else 0
             yield Page(page.timestamp, [item_of(item) for item in page.items])

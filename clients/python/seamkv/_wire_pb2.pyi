@@ -458,7 +458,7 @@ class Result(_message.Message):
     def __init__(self, item: _Optional[_Union[Item, _Mapping]] = ..., total: _Optional[int] = ..., items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., key: _Optional[str] = ..., wide_total: _Optional[str] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ["at", "end", "end_bytes", "keys_only", "limit", "page_token", "prefix", "recent", "reverse", "snapshot", "start", "start_bytes"]
+    __slots__ = ["at", "end", "end_bytes", "keys_only", "limit", "page_token", "prefix", "recent", "reverse", "snapshot", "start", "start_bytes", "stop_at_limit"]
     AT_FIELD_NUMBER: _ClassVar[int]
     END_BYTES_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
@@ -471,6 +471,7 @@ class ScanRequest(_message.Message):
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     START_BYTES_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
+    STOP_AT_LIMIT_FIELD_NUMBER: _ClassVar[int]
     at: int
     end: str
     end_bytes: bytes
@@ -483,7 +484,8 @@ class ScanRequest(_message.Message):
     snapshot: bool
     start: str
     start_bytes: bytes
-    def __init__(self, start: _Optional[str] = ..., start_bytes: _Optional[bytes] = ..., end: _Optional[str] = ..., end_bytes: _Optional[bytes] = ..., prefix: _Optional[str] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., at: _Optional[int] = ..., recent: bool = ..., snapshot: bool = ..., page_token: _Optional[str] = ..., reverse: bool = ...) -> None: ...
+    stop_at_limit: bool
+    def __init__(self, start: _Optional[str] = ..., start_bytes: _Optional[bytes] = ..., end: _Optional[str] = ..., end_bytes: _Optional[bytes] = ..., prefix: _Optional[str] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., at: _Optional[int] = ..., recent: bool = ..., snapshot: bool = ..., page_token: _Optional[str] = ..., reverse: bool = ..., stop_at_limit: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ["items", "next_page_token", "timestamp"]

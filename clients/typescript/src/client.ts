@@ -190,7 +190,8 @@ export class Client {
     }
     let pageToken = "";
     do {
-      const request = encode(wire.ScanRequestSchema, { ...scan, pageToken, limit: Math.min(left, PAGE_ITEMS) });
+      const limit = Math.min(left, PAGE_ITEMS);
+      const request = encode(wire.ScanRequestSchema, { ...scan, pageToken, limit, stopAtLimit: limit === left });
       const page = await this.#unary(this.#newCall(options), "Scan", request, wire.ScanResponseSchema);
       [pageToken, left] = [page.nextPageToken, left - page.items.length];
       yield { timestamp: page.timestamp, items: page.items.map((item) => new Item(item)) };

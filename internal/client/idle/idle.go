@@ -181,6 +181,18 @@ func (runs Runs) Within(of ...keys.Span) (parts []keys.Span) {
 	return parts
 }
 
+// Cover reports whether all of a span is idle.
+func (runs Runs) Cover(span keys.Span) bool {
+	i := sort.Search(len(runs), func(i int) bool { return keys.Before(span.Start, runs[i].End) })
+	for ; i < len(runs) && runs[i].Contains(span.Start); i++ {
+		if runs[i].Covers(span) {
+			return true
+		}
+		span.Start = runs[i].End
+	}
+	return false
+}
+
 // without takes some spans, which are in the order of their starts, out of another.
 func without(rest keys.Span, spans []keys.Span) (parts []keys.Span) {
 	if rest.Empty() {

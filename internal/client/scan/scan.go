@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/client/idle"
 )
 
 const (
@@ -16,6 +17,10 @@ const (
 	pageBytes = chunkBytes + 1<<20
 	// How many ranges a scan with no limit begins by reading at once.
 	firstWidth = 8
+	// To have manyEntries ranges log one each costs more than to ask their stores for a floor.
+	manyEntries = 32
+	// A scan with a limit reads firstStride ranges before it asks that, and then strideGrowth times as many each time.
+	firstStride, strideGrowth = 4, 8
 	// How often a scan picks a new timestamp because a range cannot be read at the last,
 	// as when the history has run out under it.
 	maxRestarts = 3
@@ -42,6 +47,8 @@ type Scan struct {
 	Fresh bool
 	// Optimistic has a current scan find its timestamp with [Instant].
 	Optimistic bool
+	// Nearby keeps the reads with the replicas that the caller would choose, where only leaders could spare idle ranges an entry.
+	Nearby bool
 	// Want is the number of items after which to stop; 0 for all.
 	Want int
 	// Partial says that the timestamp need only be current for the keys that are read.
@@ -117,28 +124,46 @@ func (s *Scan) pickAndRead(first bool) error {
 	}
 	// A partial scan takes in ever more ranges, and starts over, until it has read enough.
 	for ranges := 2; ; ranges *= 4 {
-		part := s.first(ranges)
+		part := s.Span
+		if s.Partial {
+			part = s.first(part, ranges)
+		}
 		timestamp, err := s.pick(part)
 		if err != nil {
 			return err
 		}
 		s.restart(timestamp)
+		if s.Streaming && !part.Covers(s.Span) {
+			if enough, err := s.hasEnough(part); err != nil {
+				return err
+			} else if !enough {
+				continue
+			}
+		}
 		if err := s.read(part); err != nil || s.done || part.Covers(s.Span) {
 			return err
 		}
 	}
 }
 
-// first returns the part of the span that an attempt at so many ranges reads.
-func (s *Scan) first(ranges int) keys.Span {
-	if !s.Partial {
-		return s.Span
-	} else if s.Reverse {
-		return s.Cluster.Tail(s.Span, ranges)
-	} else if routes := s.Cluster.Head(s.Span, ranges); len(routes) == ranges {
-		return s.Span.Intersect(keys.Span{End: routes[ranges-1].Range.End})
+// hasEnough reports whether a part has all the keys that are wanted. It gives the caller nothing, so the scan may still start over.
+func (s *Scan) hasEnough(part keys.Span) (bool, error) {
+	trial := &Scan{
+		Cluster: s.Cluster, Shape: seampb.Read_KEYS, Mode: s.Mode, Timestamp: s.Timestamp, Snapshot: s.Snapshot, Nearby: s.Nearby,
+		Reverse: s.Reverse, Want: s.Want, Take: func(*seampb.Response) bool { return true },
 	}
-	return s.Span
+	err := trial.read(part)
+	return trial.done, err
+}
+
+// first returns the part of a span that seems to be in the first so many ranges that the scan reads.
+func (s *Scan) first(span keys.Span, ranges int) keys.Span {
+	if s.Reverse {
+		return s.Cluster.Tail(span, ranges)
+	} else if routes := s.Cluster.Head(span, ranges); len(routes) == ranges {
+		return span.Intersect(keys.Span{End: routes[ranges-1].Range.End})
+	}
+	return span
 }
 
 // readProvisionally takes the place of an attempt whose first read could not cover all writes.
@@ -192,8 +217,46 @@ func (s *Scan) restart(timestamp int64) {
 	s.Begin()
 }
 
-// read takes a part of the span at the timestamp.
+// read takes a part of the span at the timestamp. A scan that may soon end asks the stores about ever more ranges, as it comes to them.
 func (s *Scan) read(part keys.Span) error {
+	if !s.asksFloors(part) {
+		return s.walk(part, nil)
+	} else if s.Want == 0 {
+		return s.walk(part, s.settle(part))
+	}
+	for ranges := firstStride; ; ranges *= strideGrowth {
+		stride, settled := s.first(part, ranges), idle.Runs(nil)
+		if ranges > firstStride {
+			settled = s.settle(stride)
+		}
+		if err := s.walk(stride, settled); err != nil || s.done || stride.Covers(part) {
+			return err
+		}
+		if s.Reverse {
+			part.End = stride.Start
+		} else {
+			part.Start = stride.End
+		}
+	}
+}
+
+// asksFloors reports whether a part may have so many ranges behind the timestamp that floors should close it for them (R70).
+func (s *Scan) asksFloors(part keys.Span) bool {
+	if s.Nearby {
+		return false
+	}
+	sealsEach := s.Mode == seampb.Read_CURRENT && !s.Snapshot // unless it is wide
+	return s.Cluster.IdleAfter(part) != 0 || !sealsEach && len(s.Cluster.Routes(part, manyEntries)) == manyEntries
+}
+
+// settle returns the parts in which every write up to the timestamp has committed, and there will be no other.
+func (s *Scan) settle(part keys.Span) idle.Runs {
+	runs, _ := s.Cluster.Idle(part, s.Timestamp, s.Timestamp)
+	return runs
+}
+
+// walk reads a part, of which some may be settled.
+func (s *Scan) walk(part keys.Span, settled idle.Runs) error {
 	w := Walk{Span: part, Reverse: s.Reverse, Width: firstWidth}
 	if s.Shape != seampb.Read_COUNT {
 		w.Bytes = pageBytes
@@ -207,6 +270,7 @@ func (s *Scan) read(part keys.Span) error {
 	w.Read = func(piece keys.Span) *seampb.Read {
 		read := s.request(piece)
 		read.Mode, read.Timestamp, read.Confirmed, read.Fresh = seampb.Read_AT, at, confirmed, false
+		read.Settled = settled.Cover(piece)
 		return read
 	}
 	w.Take = func(_ keys.Span, resp *seampb.Response) bool { return s.absorb(resp) }

@@ -167,6 +167,8 @@ func validateRead(r *seampb.Read) *seampb.Error {
 		return invalid("only a current read of bounds that is not relayed can fix a timestamp")
 	case r.IfUnchanged && (r.Mode != seampb.Read_CURRENT || r.Shape == seampb.Read_BOUNDS || r.Relay):
 		return invalid("only a current read of data that is not relayed can ask whether that has changed")
+	case r.Settled && (r.Mode != seampb.Read_AT || r.Shape < seampb.Read_SCAN || r.Shape > seampb.Read_COUNT):
+		return invalid("only a scan or a count at a timestamp can be settled")
 	case r.Fix.GetStep() < seampb.Fix_LOOK || r.Fix.GetStep() > seampb.Fix_SEAL:
 		return invalid("unknown step of a scan %d", r.Fix.Step)
 	case r.Shape == seampb.Read_GET:

@@ -390,3 +390,39 @@ func TestAddAndTransferAreDeclinedAlike(t *testing.T) {
 		}
 	}
 }
+
+// A first page that has a token must have a timestamp for the whole span, whether or not the scan stops at its limit.
+func TestScanThatStopsAtItsLimitInvolvesOnlyWhatItReads(t *testing.T) {
+	c := start(t, testcluster.Config{Nodes: 1})
+	api, ctx := apipb.NewSeamClient(c.Conn(0)), t.Context()
+	kv, err := client.New(client.Config{Endpoints: c.Endpoints(), Insecure: true})
+	must(t, err)
+	defer kv.Close()
+	for _, key := range []string{"m", "n", "o", "z"} {
+		must(t, kv.Split(ctx, []byte(key)))
+	}
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		_, err := kv.Put(ctx, []byte(key), make([]byte, 1<<20))
+		must(t, err)
+	}
+	for _, want := range []struct {
+		req          *apipb.ScanRequest
+		items        int
+		token, whole bool
+	}{
+		{&apipb.ScanRequest{Limit: 1, StopAtLimit: true}, 1, false, false},
+		{&apipb.ScanRequest{Limit: 1}, 1, true, true},
+		{&apipb.ScanRequest{Limit: 4, StopAtLimit: true}, 2, true, true},
+	} {
+		last, err := kv.Put(ctx, []byte("z"), nil)
+		must(t, err)
+		page, err := api.Scan(ctx, want.req)
+		if must(t, err); len(page.Items) != want.items || page.NextPageToken != "" != want.token || want.whole && page.Timestamp < last.Timestamp {
+			t.Errorf("%v: %d items at %d, after a write at %d; the token is %q", want.req, len(page.Items), page.Timestamp, last.Timestamp, page.NextPageToken)
+		}
+		far, err := kv.Describe(ctx, []byte("o"))
+		if must(t, err); far.Closed >= page.Timestamp != want.whole {
+			t.Errorf("%v: it has read at %d, and a far range has closed %d", want.req, page.Timestamp, far.Closed)
+		}
+	}
+}

@@ -98,9 +98,22 @@ func (s *service) scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanRe
 	if !memory.DraftOf(ctx).MayBegin() {
 		return nil, errNoMemory
 	}
+	options := []client.ReadOption{when, onlyIf(r.KeysOnly, client.KeysOnly()), onlyIf(r.Snapshot, client.Snapshot()), onlyIf(r.Reverse, client.Reverse())}
+	if !r.StopAtLimit {
+		return s.page(ctx, span, limit, r.KeysOnly, append(options, client.Limit(limit+1), client.ForPaging()))
+	}
+	options = append(options, client.Limit(limit))
+	resp, err := s.page(ctx, span, limit, r.KeysOnly, options)
+	if resp.GetNextPageToken() != "" && r.PageToken == "" { // its size has ended it, so others follow after all
+		return s.page(ctx, span, limit, r.KeysOnly, append(options, client.ForPaging()))
+	}
+	return resp, err
+}
+
+// page has a token if the scan has more than fits.
+func (s *service) page(ctx context.Context, span keys.Span, limit int, keysOnly bool, options []client.ReadOption) (*apipb.ScanResponse, error) {
 	resp, size := new(apipb.ScanResponse), 0
-	options := []client.ReadOption{when, client.Limit(limit + 1), onlyIf(r.KeysOnly, client.KeysOnly()), onlyIf(r.Snapshot, client.Snapshot()), onlyIf(r.Reverse, client.Reverse())}
-	for page, err := range s.c.Pages(ctx, span.Start, span.End, options...) {
+	for page, err := range client.Stream(ctx, s.c, span.Start, span.End, options...) {
 		if err != nil {
 			return nil, failureOf(err)
 		}
@@ -114,7 +127,7 @@ func (s *service) scan(ctx context.Context, r *apipb.ScanRequest) (*apipb.ScanRe
 				return nil, err
 			}
 			out := itemOf(item)
-			if resp.Items, size = append(resp.Items, out), size+out.SizeVT(); r.KeysOnly {
+			if resp.Items, size = append(resp.Items, out), size+out.SizeVT(); keysOnly {
 				out.Value = nil
 			}
 		}

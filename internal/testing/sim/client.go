@@ -138,7 +138,7 @@ func (call *Call) route() *Node {
 		return pick(c, c.Nodes...)
 	}
 	to := c.byID[route.Leader]
-	anyReplica := call.Request.Read.GetMode() != seampb.Read_CURRENT
+	anyReplica := call.Request.Read.GetMode() != seampb.Read_CURRENT && !call.Request.Read.GetSettled()
 	if to == nil || anyReplica || call.attempts > 2 && c.chance(0.5) {
 		to = c.byID[pick(c, route.Range.Members...).Store]
 	}

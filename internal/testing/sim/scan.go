@@ -24,7 +24,12 @@ func (c *Cluster) Scan(s *scan.Scan, limit time.Duration, then func(*seampb.Resp
 	beyond := c.history.BeginRead(&seampb.Read{Key: read.Key, End: read.End, Shape: seampb.Read_BOUNDS, Mode: s.Mode, Timestamp: s.Timestamp})
 	call.read.Snapshot, beyond.Snapshot = s.Snapshot, s.Snapshot
 
-	s.Begin = whole.Reset
+	s.Begin = func() {
+		if s.Streaming && len(whole.Items) > 0 {
+			c.Failf("a scan%s takes back what it has streamed", fields(call.Request))
+		}
+		whole.Reset()
+	}
 	s.Take = func(response *seampb.Response) bool {
 		whole.Items, whole.Count = append(whole.Items, response.Items...), whole.Count+response.Count
 		return true

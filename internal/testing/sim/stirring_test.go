@@ -47,3 +47,33 @@ func TestScansOfIdleRangesThatStirAreLinearizable(t *testing.T) {
 		}
 	}
 }
+
+// R70. One range's time is ahead, and so is that of the scans. A range that no floor has bound can still be written beneath it.
+func TestSnapshotScansOfIdleRangesThatStirAreExact(t *testing.T) {
+	t.Parallel()
+	names := strings.Split("abcdefghijkl", "")
+	for seed := range uint64(4) {
+		c := startStillWith(Config{Seed: seed + 1}, names...)
+		c.floored = true
+		c.LearnRoutes()
+		var write func()
+		write = func() {
+			put := mutate(pick(c, names...), &seampb.Mutation{Kind: seampb.Mutation_PUT, Value: []byte(c.now.String())})
+			c.Do(put, time.Minute, func(*seampb.Response) { c.After(c.between(time.Millisecond, 100*time.Millisecond), write) })
+		}
+		write()
+		for i := range 100 {
+			ahead := &seampb.Read{Key: []byte(pick(c, names...)), Mode: seampb.Read_AT, Timestamp: c.Clock() + int64(450*time.Millisecond)}
+			c.Do(&seampb.Request{Read: ahead}, time.Minute, nil).Wait()
+			s := &scan.Scan{Shape: seampb.Read_SCAN, Snapshot: true, Reverse: i%2 == 0, Want: i % 3 * 5}
+			if r := c.Scan(s, time.Minute, nil).Wait(); r.Error != nil {
+				t.Errorf("seed %d: %v", seed, r.Error)
+			}
+			c.RunFor(c.between(time.Millisecond, 500*time.Millisecond))
+		}
+		c.Judge()
+		if c.Close(); c.Err() != nil {
+			t.Fatalf("seed %d: %v", seed, c.Err())
+		}
+	}
+}

@@ -168,6 +168,7 @@ func (w *workload) scanSpan() {
 	}
 	if s.Shape != seampb.Read_COUNT && c.chance(0.3) {
 		s.Want, s.Partial = 1+c.rnd.IntN(width), c.chance(0.5)
+		s.Streaming = s.Want%2 == 0
 	}
 	s.Reverse = s.Shape != seampb.Read_COUNT && width%3 == 0
 	s.Optimistic = width%2 == 0 // the others keep fences at work, which the simulator's few keys would seldom need

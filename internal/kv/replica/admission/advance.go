@@ -38,6 +38,10 @@ func (q *Queue) handleFollowerRead(c Call) {
 		q.passLocks(c, now)
 		return
 	}
+	if read.Settled && q.raft.Serving() {
+		q.handleSettledRead(c)
+		return
+	}
 	need := read.Timestamp
 	if read.Mode == seampb.Read_RECENT || need <= q.machine.Data.Closed && q.mayMissRestore(q.gate.View(), read) {
 		if !sure {
@@ -51,6 +55,14 @@ func (q *Queue) handleFollowerRead(c Call) {
 	}
 	q.seekAdvance(need)
 	q.park(c, "this replica has not reached the timestamp")
+}
+
+// handleSettledRead takes a read at a timestamp that floors have closed, though the range has not (R70). Every write up
+// to that had committed before the caller asked, so a current read finds them all (R2). Like a snapshot, it claims no keys.
+func (q *Queue) handleSettledRead(c Call) {
+	c.Request = c.Request.CloneVT() // a caller inside the node may send its own again
+	c.Request.Read.Mode, c.Request.Read.Snapshot = seampb.Read_CURRENT, true
+	q.Handle(c)
 }
 
 // awaitTime parks a call for which the store is not sure enough of the time.

@@ -61,7 +61,7 @@ func avoidLocks(v *lifecycle.View, c *Call, at, now int64) (int64, bool) {
 	switch {
 	case lock == nil, read.Describe:
 		return at, true
-	case read.Mode == seampb.Read_AT:
+	case read.Mode == seampb.Read_AT, read.Settled:
 		return at, at <= lock.Number
 	case read.Mode == seampb.Read_RECENT:
 		return lock.Number, lock.Number >= v.GCThreshold && now-lock.Number <= recentAge

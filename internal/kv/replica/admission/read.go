@@ -142,7 +142,7 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 
 // check says why waiting would not help a read, or "".
 func (r *Reader) check(v *lifecycle.View, read *seampb.Read, now int64) (seampb.Error_Code, string) {
-	if read.Mode != seampb.Read_AT && !read.IfUnchanged || !v.State.HasData() || !v.Span.Contains(read.Key) {
+	if read.Mode != seampb.Read_AT && !read.IfUnchanged && !read.Settled || !v.State.HasData() || !v.Span.Contains(read.Key) {
 		return 0, ""
 	}
 	keep, wait := r.env.Settings().HistoryKeep, int64(0)
@@ -185,6 +185,9 @@ func (r *Reader) closedFor(v *lifecycle.View, read *seampb.Read, committed uint6
 	}
 	applied := v.Applied() // first, so that the closed timestamp covers it
 	closed := v.Closed()
+	if read.Settled {
+		closed = min(closed, read.Timestamp)
+	}
 	return closed, v.State == lifecycle.Live && v.Serving && applied >= committed && closed >= r.earliestFor(read, now)
 }
 
@@ -216,6 +219,8 @@ func (r *Reader) oldestCurrent(read *seampb.Read, now int64) int64 {
 func (r *Reader) earliestFor(read *seampb.Read, now int64) int64 {
 	if read.IfUnchanged {
 		return read.Timestamp
+	} else if read.Settled {
+		return 0
 	}
 	return max(r.oldestCurrent(read, now), read.NotBefore)
 }
@@ -259,6 +264,9 @@ func (g *Reading) Finish() error {
 		return eval.Changes(g.pinned, g.View.Span, g.View.Recall, read, g.Response)
 	}
 	err := eval.Scan(g.pinned, g.View.Span, g.Response.Timestamp, read, g.Response)
+	if read.Settled { // it has read no further than the range has closed, whatever the caller says
+		g.Response.Timestamp = read.Timestamp
+	}
 	g.meter.CountScan(g.View.Span, eval.SpanOf(read), g.Response)
 	return err
 }
