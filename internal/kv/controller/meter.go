@@ -24,6 +24,8 @@ const (
 	sampleSize              = 256
 	// A split must leave the left half one in leastShare of the newest samples.
 	leastShare = 12
+	// It may cut through one sample in mostCut. A current scan of two ranges costs about five of one, so more would undo the gain.
+	mostCut = 8
 	// hotFor is how long a range must be hot before it splits by load. One that is several
 	// times too hot waits as many times less, if the split will divide the requests to come.
 	hotFor = 5 * time.Second
@@ -39,8 +41,8 @@ type Meter struct {
 	hot            atomic.Bool
 
 	mu sync.Mutex
-	// samples are oldest first.
-	samples [][]byte
+	// samples are the keys that requests covered, oldest first.
+	samples []keys.Span
 
 	// The rest belongs to the worker.
 	counted, countedBulk uint64
@@ -67,28 +69,34 @@ func (m *Meter) Counter() *atomic.Uint64 { return &m.requests }
 
 // Count takes a request. It may be called from anywhere.
 func (m *Meter) Count(key []byte) {
-	if m.requests.Add(1)%sampleEvery == 0 {
-		m.keep(key, 1)
+	if m.requests.Add(1)%sampleEvery == 0 && m.hot.Load() {
+		m.keep(keys.Only(key), 1)
 	}
 }
 
 // CountBytes takes the size of what a request read or wrote. It may be called from anywhere.
 func (m *Meter) CountBytes(key []byte, size int) {
-	if cost := uint64(size / bytesPerRequest); cost > 0 {
-		total := m.bulk.Add(cost)
-		m.keep(key, min(total/sampleEvery-(total-cost)/sampleEvery, mostCopies))
+	if copies := m.addBulk(size); copies > 0 && m.hot.Load() {
+		m.keep(keys.Only(key), copies)
 	}
 }
 
-func (m *Meter) keep(key []byte, copies uint64) {
-	if copies == 0 || !m.hot.Load() {
-		return
+// addBulk returns how many samples are due for it.
+func (m *Meter) addBulk(size int) (copies uint64) {
+	cost := uint64(size / bytesPerRequest)
+	if cost == 0 {
+		return 0
 	}
-	key = bytes.Clone(key)
+	total := m.bulk.Add(cost)
+	return min(total/sampleEvery-(total-cost)/sampleEvery, mostCopies)
+}
+
+func (m *Meter) keep(span keys.Span, copies uint64) {
+	span = keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for range copies {
-		m.samples = append(m.samples[max(len(m.samples)+1-sampleSize, 0):], key)
+		m.samples = append(m.samples[max(len(m.samples)+1-sampleSize, 0):], span)
 	}
 }
 
@@ -110,15 +118,24 @@ func (m *Meter) CountWrite(w *seampb.Write) {
 // CountScan takes a read of a span, and its response. One that only passes through the range counts for no
 // more than what it found there, since a split would add to the rest of its cost and a merge would save it.
 // It may be called from anywhere.
-func (m *Meter) CountScan(bounds, span keys.Span, resp *seampb.Response) {
-	if resp.More || !span.Covers(bounds) {
-		m.Count(span.Start)
-	}
+func (m *Meter) CountScan(bounds, read keys.Span, reverse bool, resp *seampb.Response) {
 	size := int(resp.Count) * (bytesPerRequest / itemsPerRequest)
 	for _, item := range resp.Items {
 		size += len(item.Value)
 	}
-	m.CountBytes(span.Start, size)
+	copies := m.addBulk(size)
+	if (resp.More || !read.Covers(bounds)) && m.requests.Add(1)%sampleEvery == 0 {
+		copies++
+	}
+	if copies == 0 || !m.hot.Load() {
+		return
+	}
+	if resp.More && reverse {
+		read.Start = resp.Resume
+	} else if resp.More {
+		read.End = resp.Resume
+	}
+	m.keep(read, copies)
 }
 
 // Load is in small requests a second. It may be called from anywhere.
@@ -155,10 +172,10 @@ func (m *Meter) restartSamples(now time.Duration) {
 }
 
 // samplesIn returns a copy.
-func (m *Meter) samplesIn(span keys.Span) [][]byte {
+func (m *Meter) samplesIn(span keys.Span) []keys.Span {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(m.samples), func(key []byte) bool { return !span.Contains(key) })
+	return slices.DeleteFunc(slices.Clone(m.samples), func(s keys.Span) bool { return !span.Contains(s.Start) })
 }
 
 // Weigh notes the range's size.
@@ -183,8 +200,8 @@ func (m *Meter) busyMedian(span keys.Span) []byte {
 	key := median(samples)
 	// Keys that only rise, as a journal's do, would all go to the right half, and have it split again.
 	newest, left := samples[len(samples)*3/4:], 0
-	for _, k := range newest {
-		if bytes.Compare(k, key) < 0 {
+	for _, s := range newest {
+		if bytes.Compare(s.Start, key) < 0 {
 			left++
 		}
 	}
@@ -195,18 +212,28 @@ func (m *Meter) busyMedian(span keys.Span) []byte {
 	return key
 }
 
-// median returns nil if one key takes nearly all the samples, as a split cannot help then.
-func median(samples [][]byte) []byte {
-	samples = slices.SortedFunc(slices.Values(samples), bytes.Compare)
+// median returns nil if one key takes nearly all the samples, or many reach across each key near the middle. A split cannot help then.
+func median(samples []keys.Span) []byte {
+	samples = slices.SortedFunc(slices.Values(samples), func(a, b keys.Span) int { return bytes.Compare(a.Start, b.Start) })
 	n := len(samples)
 	for offset := range n / 4 {
 		for _, i := range []int{n/2 + offset, n/2 - offset} {
-			if !bytes.Equal(samples[i-1], samples[i]) {
-				return samples[i]
+			if key := samples[i].Start; !bytes.Equal(samples[i-1].Start, key) && holding(samples[:i], key) <= n/mostCut {
+				return key
 			}
 		}
 	}
 	return nil
+}
+
+// holding counts the spans that hold a key.
+func holding(spans []keys.Span, key []byte) (count int) {
+	for _, s := range spans {
+		if s.Contains(key) {
+			count++
+		}
+	}
+	return count
 }
 
 // NoteSplit records that the range has just split. right is the other half's meter, or nil.

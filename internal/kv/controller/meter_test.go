@@ -36,13 +36,46 @@ func TestHotRangeSplitsOnlyIfThatDividesItsLoad(t *testing.T) {
 	}
 }
 
+func TestHotRangeIsNotSplitThroughItsScans(t *testing.T) {
+	rnd := rand.New(rand.NewPCG(1, 1))
+	key := func(i int) []byte { return fmt.Appendf(nil, "%08d", i) }
+	for _, c := range []struct {
+		rows, each       int
+		limited, reverse bool
+		splits           bool
+	}{
+		{rows: 400, each: 100},
+		{rows: 400, each: 100, limited: true},
+		{rows: 400, each: 100, limited: true, reverse: true},
+		{rows: 4000, each: 100, splits: true},
+		{rows: 4000, each: 100, limited: true, splits: true},
+		{rows: 4000, each: 100, limited: true, reverse: true, splits: true},
+	} {
+		m := &Meter{heat: 1, countedAt: 2 * hotFor}
+		m.hot.Store(true)
+		for range 10_000 {
+			first := rnd.IntN(c.rows - c.each)
+			read, resp := keys.Span{Start: key(first), End: key(first + c.each)}, &seampb.Response{Count: uint64(c.each), More: c.limited}
+			if c.reverse {
+				read.Start, resp.Resume = key(0), read.Start
+			} else if c.limited {
+				read.End, resp.Resume = nil, read.End
+			}
+			m.CountScan(keys.Span{}, read, c.reverse, resp)
+		}
+		if key := m.busyMedian(keys.Span{}); (key != nil) != c.splits {
+			t.Errorf("%+v: the key to split at is %q", c, key)
+		}
+	}
+}
+
 func TestLoadIsCountedByCost(t *testing.T) {
 	span := func(start, end string) keys.Span { return keys.Span{Start: []byte(start), End: []byte(end)} }
 	write := func(size int) func(*Meter) {
 		return func(m *Meter) { m.CountWrite(&seampb.Write{Mutation: &seampb.Mutation{Value: make([]byte, size)}}) }
 	}
 	scan := func(of keys.Span, resp *seampb.Response) func(*Meter) {
-		return func(m *Meter) { m.CountScan(span("c", "f"), of, resp) }
+		return func(m *Meter) { m.CountScan(span("c", "f"), of, false, resp) }
 	}
 	for name, c := range map[string]struct {
 		request func(*Meter)

@@ -267,7 +267,7 @@ func (g *Reading) Finish() error {
 	if read.Settled { // it has read no further than the range has closed, whatever the caller says
 		g.Response.Timestamp = read.Timestamp
 	}
-	g.meter.CountScan(g.View.Span, eval.SpanOf(read), g.Response)
+	g.meter.CountScan(g.View.Span, eval.SpanOf(read), read.Reverse, g.Response)
 	return err
 }
 
