@@ -1495,7 +1495,9 @@ type Read struct {
 	IfOpen bool `protobuf:"varint,482,opt,name=if_open,json=ifOpen,proto3" json:"if_open,omitempty"`
 	// The stores' floors have closed the timestamp of a SCAN, KEYS or COUNT for all of its keys (R70). So a leader
 	// that has not reached that need log nothing. It answers with what it has, once a majority has confirmed it.
-	Settled       bool          `protobuf:"varint,810,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,810,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The timestamp of a current read may be of any age, so an idle range logs nothing.
+	AnyAge        bool          `protobuf:"varint,811,opt,name=any_age,json=anyAge,proto3" json:"any_age,omitempty"`
 	Changes       *ChangesQuery `protobuf:"bytes,300,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1674,6 +1676,13 @@ func (x *Read) GetIfOpen() bool {
 func (x *Read) GetSettled() bool {
 	if x != nil {
 		return x.Settled
+	}
+	return false
+}
+
+func (x *Read) GetAnyAge() bool {
+	if x != nil {
+		return x.AnyAge
 	}
 	return false
 }
@@ -3708,7 +3717,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\x05TOUCH\x10\x05B\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
-	"\b_ceiling\"\xa0\x06\n" +
+	"\b_ceiling\"\xba\x06\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x12.seam.v1.Read.ModeR\x04mode\x12)\n" +
@@ -3731,7 +3740,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\areverse\x18\xe0\x03 \x01(\bR\areverse\x12\x1b\n" +
 	"\bthorough\x18\xe1\x03 \x01(\bR\bthorough\x12\x18\n" +
 	"\aif_open\x18\xe2\x03 \x01(\bR\x06ifOpen\x12\x19\n" +
-	"\asettled\x18\xaa\x06 \x01(\bR\asettled\x120\n" +
+	"\asettled\x18\xaa\x06 \x01(\bR\asettled\x12\x18\n" +
+	"\aany_age\x18\xab\x06 \x01(\bR\x06anyAge\x120\n" +
 	"\achanges\x18\xac\x02 \x01(\v2\x15.seam.v1.ChangesQueryR\achanges\"'\n" +
 	"\x04Mode\x12\v\n" +
 	"\aCURRENT\x10\x00\x12\x06\n" +

@@ -342,6 +342,7 @@ func (m *Read) CloneVT() *Read {
 	r.Thorough = m.Thorough
 	r.IfOpen = m.IfOpen
 	r.Settled = m.Settled
+	r.AnyAge = m.AnyAge
 	r.Changes = m.Changes.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1407,6 +1408,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.Settled != that.Settled {
+		return false
+	}
+	if this.AnyAge != that.AnyAge {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3210,6 +3214,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnyAge {
+		i--
+		if m.AnyAge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Settled {
 		i--
@@ -5740,6 +5756,9 @@ func (m *Read) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Settled {
+		n += 3
+	}
+	if m.AnyAge {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9187,6 +9206,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Settled = bool(v != 0)
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyAge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnyAge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16676,6 +16715,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Settled = bool(v != 0)
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyAge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnyAge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

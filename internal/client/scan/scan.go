@@ -200,7 +200,8 @@ func Latest(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (lates
 	w.Read = func(piece keys.Span) *seampb.Read {
 		read := bounds(piece)
 		read.Mode, read.Snapshot = mode, true
-		read.Fresh = fresh && mode == seampb.Read_CURRENT && bytes.Equal(piece.Start, span.Start)
+		read.AnyAge = !bytes.Equal(piece.Start, span.Start) // the largest timestamp counts
+		read.Fresh = fresh && mode == seampb.Read_CURRENT && !read.AnyAge
 		return read
 	}
 	w.Take = func(_ keys.Span, resp *seampb.Response) bool {

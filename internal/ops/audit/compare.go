@@ -172,7 +172,7 @@ func (a *audit) verify(ctx context.Context, s *admin.Survey, batch []*task) erro
 	leader := s.Addr(batch[0].of.Leader)
 	bounds, digests := make([]*seampb.Read, len(batch)), make([]*seampb.Read, len(batch))
 	for i, t := range batch {
-		bounds[i] = &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_CURRENT, Shape: seampb.Read_BOUNDS, Describe: true}
+		bounds[i] = &seampb.Read{Key: t.Start, End: t.End, Mode: seampb.Read_CURRENT, Shape: seampb.Read_BOUNDS, Describe: true, AnyAge: true}
 	}
 	now, err := a.read(ctx, leader, bounds)
 	if err != nil {

@@ -61,7 +61,8 @@ func (q *Queue) handleFollowerRead(c Call) {
 // to that had committed before the caller asked, so a current read finds them all (R2). Like a snapshot, it claims no keys.
 func (q *Queue) handleSettledRead(c Call) {
 	c.Request = c.Request.CloneVT() // a caller inside the node may send its own again
-	c.Request.Read.Mode, c.Request.Read.Snapshot = seampb.Read_CURRENT, true
+	read := c.Request.Read
+	read.Mode, read.Snapshot, read.AnyAge = seampb.Read_CURRENT, true, true
 	q.Handle(c)
 }
 

@@ -219,8 +219,8 @@ func (r *Reader) oldestCurrent(read *seampb.Read, now int64) int64 {
 func (r *Reader) earliestFor(read *seampb.Read, now int64) int64 {
 	if read.IfUnchanged {
 		return read.Timestamp
-	} else if read.Settled {
-		return 0
+	} else if read.AnyAge {
+		return read.NotBefore
 	}
 	return max(r.oldestCurrent(read, now), read.NotBefore)
 }

@@ -45,6 +45,16 @@ func TestSettledReadLogsNothing(t *testing.T) {
 	}
 }
 
+func TestCurrentReadOfAnyAgeLogsNothing(t *testing.T) {
+	s := idleCluster(t)
+	s.RunFor(Config().Settings.HistoryKeep/2 + time.Second)
+	closed := s.Nodes[0].Replica(1).Closed
+	response := s.Nodes[0].Ask(&seampb.Request{Read: &seampb.Read{Shape: seampb.Read_BOUNDS, AnyAge: true}}).Wait()
+	if response.Timestamp != closed {
+		t.Errorf("the range had closed %d, and answered %v", closed, response)
+	}
+}
+
 // The range is short of the timestamp when the read arrives, and past it when the read has its turn.
 func TestSettledReadShowsNoLaterWrite(t *testing.T) {
 	s := idleCluster(t)
