@@ -1936,7 +1936,7 @@ type Response struct {
 	// Only for a witnessed read. The answer may be stale, and must not be used until a
 	// word bears out the claim. If none does, read again without a witness.
 	Claim *Claim `protobuf:"bytes,30,opt,name=claim,proto3" json:"claim,omitempty"`
-	// LOOK: the range has had no write after this timestamp.
+	// LOOK, and the BOUNDS of a snapshot: the range has had no write after this timestamp.
 	Written int64 `protobuf:"fixed64,21,opt,name=written,proto3" json:"written,omitempty"`
 	// LOOK: nanoseconds for which the range's writers should be spared a fence.
 	Rest int64 `protobuf:"varint,22,opt,name=rest,proto3" json:"rest,omitempty"`

@@ -103,16 +103,35 @@ func TestWideScanLogsNothingInIdleRanges(t *testing.T) {
 		}
 		return page.Timestamp
 	}
-	closesWithoutEntries(t, kv, "a scan", func() int64 { return scan(idleRanges, client.Snapshot()) })
-	closesWithoutEntries(t, kv, "a scan of the past", func() int64 { return scan(idleRanges, client.At(kv.Now())) })
-	closesWithoutEntries(t, kv, "a reverse scan with a limit", func() int64 { return scan(30, client.At(kv.Now()), client.Reverse(), client.Limit(30)) })
-	closesWithoutEntries(t, kv, "a count", func() int64 {
-		count, at, err := kv.Count(t.Context(), nil, nil, client.At(kv.Now()))
-		if must(t, err); count != idleRanges {
-			t.Errorf("it counted %d keys", count)
-		}
-		return at
+	closesWithoutEntries(t, kv, "a snapshot scan", func() int64 {
+		_, err := kv.Put(t.Context(), idleKey(0), []byte("new"))
+		must(t, err)
+		return scan(idleRanges, client.Snapshot())
 	})
+
+	// These ask the stores only about hundreds of ranges. The new ones are empty.
+	const ranges = 300
+	for i := range ranges - idleRanges {
+		must(t, kv.Split(t.Context(), fmt.Appendf(nil, "j%03d", i)))
+	}
+	for what, work := range map[string]func() int64{
+		"a current scan":      func() int64 { return scan(idleRanges) },
+		"a scan of the past":  func() int64 { return scan(idleRanges, client.At(kv.Now())) },
+		"a scan with a limit": func() int64 { return scan(30, client.At(kv.Now()), client.Limit(30)) },
+		"a count": func() int64 {
+			count, at, err := kv.Count(t.Context(), nil, nil)
+			if must(t, err); count != idleRanges {
+				t.Errorf("it counted %d keys", count)
+			}
+			return at
+		},
+	} {
+		eventually(t, what+" to log nothing in idle ranges", func() bool {
+			at := work()
+			all, err := kv.Ranges(t.Context(), nil, nil)
+			return err == nil && len(slices.DeleteFunc(all, func(r client.Range) bool { return r.Closed < at })) < idleRanges/2
+		})
+	}
 }
 
 // A current scan raises each range that it involves to its timestamp.

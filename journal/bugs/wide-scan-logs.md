@@ -17,7 +17,7 @@ A scan with a limit asks as it goes, about eight times as many ranges each time.
 A check, and a snapshot beyond its first range, now take a timestamp of any age.
 
 **The cost.** Each page of an idle range waits for a round of confirmations, and comes from the leader. So a client that names its zone still reads items of the past from the nearest replica, which needs the entry. So does a recent scan.
-A current scan of under 256 ranges seals each, as before.
+Under 256 ranges only a snapshot asks the stores, and only if it has found 32 that are not busy. The first version had every scan of 32 ranges ask, which made a count of busy ranges wait for a sync more.
 
 **The tests** are `TestWideScanLogsNothingInIdleRanges`, which was the expected failure, `TestSnapshotScansOfIdleRangesThatStirAreExact`, and those of `sim/scenario/settled_test.go`.
 The simulator's seeds with floors read so too. The mutants are `settled-read-unconfirmed`, `settled-read-of-the-present` and `busy-range-read-as-settled`.

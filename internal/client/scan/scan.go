@@ -61,6 +61,8 @@ type Scan struct {
 
 	taken atomic.Int64
 	done  bool
+	// manyQuiet is set once a snapshot has found manyEntries ranges that are not busy.
+	manyQuiet bool
 }
 
 // Run does the scan.
@@ -149,7 +151,7 @@ func (s *Scan) pickAndRead(first bool) error {
 // hasEnough reports whether a part has all the keys that are wanted. It gives the caller nothing, so the scan may still start over.
 func (s *Scan) hasEnough(part keys.Span) (bool, error) {
 	trial := &Scan{
-		Cluster: s.Cluster, Shape: seampb.Read_KEYS, Mode: s.Mode, Timestamp: s.Timestamp, Snapshot: s.Snapshot, Nearby: s.Nearby,
+		Cluster: s.Cluster, Shape: seampb.Read_KEYS, Mode: s.Mode, Timestamp: s.Timestamp, Nearby: s.Nearby,
 		Reverse: s.Reverse, Want: s.Want, Take: func(*seampb.Response) bool { return true },
 	}
 	err := trial.read(part)
@@ -185,12 +187,20 @@ func (s *Scan) pick(part keys.Span) (int64, error) {
 		}
 		return Fix(s.Cluster, s.Fresh, part)
 	}
-	return Latest(s.Cluster, part, s.Mode, s.Fresh)
+	timestamp, quiet, err := latestOf(s.Cluster, part, s.Mode, s.Fresh)
+	s.manyQuiet = quiet >= manyEntries
+	return timestamp, err
 }
 
 // Latest returns a timestamp no earlier than any that a span's ranges have written at, by current or recent reads. fresh is as in a [Scan].
-func Latest(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (latest int64, _ error) {
-	rest := []keys.Span{span}
+func Latest(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (int64, error) {
+	latest, _, err := latestOf(c, span, mode, fresh)
+	return latest, err
+}
+
+// latestOf also counts the ranges that it has visited, and that are not busy.
+func latestOf(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (latest int64, quiet int, _ error) {
+	rest, lately := []keys.Span{span}, c.Now()-int64(busyFor)
 	if mode == seampb.Read_CURRENT {
 		var still stills
 		still, rest = findStills(c, span)
@@ -206,10 +216,13 @@ func Latest(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (lates
 	}
 	w.Take = func(_ keys.Span, resp *seampb.Response) bool {
 		latest = max(latest, resp.Timestamp)
+		if resp.Written <= lately {
+			quiet++
+		}
 		return true
 	}
 	err := walkAll(c, w, rest)
-	return latest, err
+	return latest, quiet, err
 }
 
 func (s *Scan) restart(timestamp int64) {
@@ -220,7 +233,7 @@ func (s *Scan) restart(timestamp int64) {
 
 // read takes a part of the span at the timestamp. A scan that may soon end asks the stores about ever more ranges, as it comes to them.
 func (s *Scan) read(part keys.Span) error {
-	if !s.asksFloors(part) {
+	if s.Nearby || !s.manyQuiet && s.Cluster.IdleAfter(part) == 0 {
 		return s.walk(part, nil)
 	} else if s.Want == 0 {
 		return s.walk(part, s.settle(part))
@@ -241,16 +254,7 @@ func (s *Scan) read(part keys.Span) error {
 	}
 }
 
-// asksFloors reports whether a part may have so many ranges behind the timestamp that floors should close it for them (R70).
-func (s *Scan) asksFloors(part keys.Span) bool {
-	if s.Nearby {
-		return false
-	}
-	sealsEach := s.Mode == seampb.Read_CURRENT && !s.Snapshot // unless it is wide
-	return s.Cluster.IdleAfter(part) != 0 || !sealsEach && len(s.Cluster.Routes(part, manyEntries)) == manyEntries
-}
-
-// settle returns the parts in which every write up to the timestamp has committed, and there will be no other.
+// settle returns the parts in which every write up to the timestamp has committed, and there will be no other (R70).
 func (s *Scan) settle(part keys.Span) idle.Runs {
 	runs, _ := s.Cluster.Idle(part, s.Timestamp, s.Timestamp)
 	return runs

@@ -124,6 +124,9 @@ func (r *Reader) Read(c Call, now int64) (reading Reading, wait bool, err error)
 		r.meter.CountBytes(read.Key, len(reading.Response.GetItem().GetValue()))
 	case read.Shape == seampb.Read_BOUNDS:
 		err = eval.Scan(nil, v.Span, at, read, reading.Response)
+		if read.Snapshot {
+			reading.Response.Written = v.Written()
+		}
 		if read.Describe {
 			reading.Response.Replica = r.owner.Info(v)
 		}
