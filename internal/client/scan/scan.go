@@ -233,7 +233,7 @@ func (s *Scan) restart(timestamp int64) {
 
 // read takes a part of the span at the timestamp. A scan that may soon end asks the stores about ever more ranges, as it comes to them.
 func (s *Scan) read(part keys.Span) error {
-	if s.Nearby || !s.manyQuiet && s.Cluster.IdleAfter(part) == 0 {
+	if s.Nearby || s.Shape == seampb.Read_BOUNDS || !s.manyQuiet && s.Cluster.IdleAfter(part) == 0 {
 		return s.walk(part, nil)
 	} else if s.Want == 0 {
 		return s.walk(part, s.settle(part))
