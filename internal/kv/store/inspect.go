@@ -263,26 +263,25 @@ func (s *Store) Audit() (problems []string, err error) {
 	for _, name := range files {
 		problems = append(problems, fmt.Sprintf("staged file %s has no owner", name))
 	}
+	// orphaned reports whether some part of a span has data and no holder.
+	orphaned := func(span keys.Span) (bool, error) {
+		s.world.RLock() // keys gain a holder only exclusively
+		defer s.world.RUnlock()
+		for _, gap := range s.index.gaps(span) {
+			if found, err := s.env.Engine.HasData(gap); found || err != nil {
+				return found, err
+			}
+		}
+		return false, nil
+	}
 	for _, gap := range s.index.gaps(keys.Span{}) {
-		orphaned, err := s.orphaned(gap)
+		found, err := orphaned(gap)
 		if err != nil {
 			return nil, err
 		}
-		if orphaned {
+		if found {
 			problems = append(problems, fmt.Sprintf("data in %s has no owner", gap))
 		}
 	}
 	return problems, nil
-}
-
-// orphaned reports whether some part of a span has data and no holder.
-func (s *Store) orphaned(span keys.Span) (bool, error) {
-	s.world.RLock() // keys gain a holder only exclusively
-	defer s.world.RUnlock()
-	for _, gap := range s.index.gaps(span) {
-		if found, err := s.env.Engine.HasData(gap); found || err != nil {
-			return found, err
-		}
-	}
-	return false, nil
 }
