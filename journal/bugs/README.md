@@ -705,3 +705,4 @@ Some of these were limits that the manual or the journal had admitted.
 - [Over long links, trials of more coordinators failed payments beside spans](bug-spreading-beside-spans.md)
 - [The oracle ordered a scan against a span delete that had deleted nothing](oracle-scan-beside-an-idle-span-delete.md)
 - [A raised `snapshot.rate` took effect late](raised-snapshot-rate-waits.md)
+- [Transactions on open ranges failed while their session's home was closed](session-stayed-at-a-closed-home.md)

@@ -27,7 +27,7 @@ func (w *worker) applyActive() error {
 	if backlogs.lagging(w.now) {
 		w.store.env.Peers.NoteLag()
 	}
-	return w.apply(backlogs.take(nil)) // apart from the others, which may include the same replicas
+	return w.apply(backlogs.take(w.now, w.store.env.Engine.FlushIsLate())) // apart from the others, which may include the same replicas
 }
 
 // apply applies what is committed, and answers those who waited for it.

@@ -11,6 +11,8 @@ const (
 	backlogEntries = 256
 	// A store whose backlogs have had to wait for so long is lagging.
 	laggingAfter = 200 * time.Millisecond
+	// While a flush is late, the line looks again after so long.
+	flushPoll = 5 * time.Millisecond
 )
 
 // backlogs is the line of followers that have much to apply (journal/decisions/coming-back.md).
@@ -20,8 +22,8 @@ const (
 type backlogs struct {
 	line    []*replica.Replica
 	waiting map[*replica.Replica]bool
-	// since is when the line was last empty.
-	since time.Duration
+	// since is when the line was last empty, and dueAt when it next wants a round.
+	since, dueAt time.Duration
 }
 
 // join reports whether a replica is in the line, where it belongs.
@@ -45,8 +47,14 @@ func (b *backlogs) add(r *replica.Replica, now time.Duration) {
 	}
 }
 
-// take appends those whose turn it is.
-func (b *backlogs) take(to []*replica.Replica) []*replica.Replica {
+// take returns those whose turn it is. None has one while a flush is late: a backlog fills the buffers
+// faster than they are flushed, and would leave every request waiting for the flush to end.
+func (b *backlogs) take(now time.Duration, flushIsLate bool) (to []*replica.Replica) {
+	if flushIsLate {
+		b.dueAt = now + flushPoll
+		return nil
+	}
+	b.dueAt = now
 	for entries := uint64(0); len(b.line) > 0 && entries < backlogEntries; {
 		r := b.line[0]
 		b.line[0], b.line = nil, b.line[1:]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/settings"
 )
 
 // In a round a follower can log four times as much as it applies.
@@ -55,12 +56,33 @@ func TestFollowerReadsDoNotPutAWholeBacklogInOneRound(t *testing.T) {
 	testBacklogTakesTurns(t, 120, 0, true)
 }
 
-func testBacklogTakesTurns(t *testing.T, ranges int, absence time.Duration, read bool) {
-	const entries = 40
-	c := newStepped(t)
-	key := func(i int) string { return "k" + strconv.Itoa(i) }
+// A worker that finds the buffers full runs the flush itself, if no task has begun to.
+func TestBacklogsLeaveNoRoundWaitingForAFlush(t *testing.T) {
+	t.Parallel()
+	c, away := leaveBehind(t, 300, 5*time.Second, func(s *settings.Settings) { s.LogMaxBytes, s.LogMaxEntries = 64<<20, 1000 })
+	var tasks []func()
+	away.engineStalled, away.paused = &tasks, false
+	want, before := applied(c.stores[0]), away.env.Engine.Metrics().Flushes
+	c.run(3 * time.Second)
+	if flushes := away.env.Engine.Metrics().Flushes - before; flushes > 0 || !away.env.Engine.FlushIsLate() {
+		t.Errorf("its rounds waited for %d flushes, and applied %d entries of %d", flushes, applied(away), want)
+	}
+	away.engineStalled, c.tasks = nil, append(c.tasks, tasks...)
+	if !c.runUntil(time.Minute, func() bool { return applied(away) >= want }) {
+		t.Errorf("after the flush it applied %d entries of %d", applied(away), want)
+	}
+}
+
+// entriesEach is how many each range has had without the store that leaveBehind returns.
+const entriesEach = 40
+
+func rangeKey(i int) string { return "k" + strconv.Itoa(i) }
+
+// leaveBehind returns a store that is paused, and has missed writes to so many ranges.
+func leaveBehind(t *testing.T, ranges int, absence time.Duration, tune ...func(*settings.Settings)) (*stepped, *steppedStore) {
+	c := newStepped(t, tune...)
 	for i := range ranges {
-		if !c.runUntil(time.Minute, func() bool { return c.ask(split(key(i))) }) {
+		if !c.runUntil(time.Minute, func() bool { return c.ask(split(rangeKey(i))) }) {
 			t.Fatal("a split failed")
 		}
 	}
@@ -68,25 +90,31 @@ func testBacklogTakesTurns(t *testing.T, ranges int, absence time.Duration, read
 	away := c.stores[2]
 	away.paused = true
 	c.run(absence)
-	for range entries {
+	for range entriesEach {
 		for i := range ranges {
 			for _, s := range c.stores[:2] {
-				s.Submit([]*seampb.Request{c.plainPut(key(i), "v")}, responder(func(*seampb.Response) {}))
+				s.Submit([]*seampb.Request{c.plainPut(rangeKey(i), "v")}, responder(func(*seampb.Response) {}))
 			}
 		}
 		c.run(5 * time.Millisecond)
 	}
-	applied := func(s *steppedStore) (sum uint64) {
-		for _, r := range s.index.all() {
-			sum += r.View().Applied()
-		}
-		return sum
+	return c, away
+}
+
+func applied(s *steppedStore) (sum uint64) {
+	for _, r := range s.index.all() {
+		sum += r.View().Applied()
 	}
+	return sum
+}
+
+func testBacklogTakesTurns(t *testing.T, ranges int, absence time.Duration, read bool) {
+	c, away := leaveBehind(t, ranges, absence)
 	want, most := applied(c.stores[0]), uint64(0)
 	for end := c.now + time.Minute; applied(away) < want && c.now < end; { // its leaders have many rounds for each of its own
 		before := applied(away)
 		for i := 0; read && i < ranges; i++ {
-			request := &seampb.Request{Read: &seampb.Read{Key: []byte(key(i)), Mode: seampb.Read_AT, Timestamp: c.stores[0].Now()}}
+			request := &seampb.Request{Read: &seampb.Read{Key: []byte(rangeKey(i)), Mode: seampb.Read_AT, Timestamp: c.stores[0].Now()}}
 			away.Submit([]*seampb.Request{request}, responder(func(*seampb.Response) {}))
 		}
 		away.paused = false
@@ -94,7 +122,7 @@ func testBacklogTakesTurns(t *testing.T, ranges int, absence time.Duration, read
 		away.paused, most = true, max(most, applied(away)-before)
 		c.run(30 * time.Millisecond)
 	}
-	limit := uint64(len(away.workers) * (backlogEntries + 2*entries))
+	limit := uint64(len(away.workers) * (backlogEntries + 2*entriesEach))
 	if read { // as many again may go before the line
 		limit *= 2
 	}

@@ -104,6 +104,8 @@ type steppedStore struct {
 	wakes  [4]int
 	// stalled, if it is set, takes the log's tasks.
 	stalled *[]func()
+	// engineStalled does so for the engine's flushes and syncs.
+	engineStalled *[]func()
 	// onClock, if it is set, runs whenever the store reads its clock, and may advance that.
 	onClock func()
 }
@@ -124,6 +126,8 @@ func (s *steppedStore) Mono() time.Duration {
 func (s *steppedStore) Go(task Task, fn func()) {
 	if task == TaskLog && s.stalled != nil {
 		*s.stalled = append(*s.stalled, fn)
+	} else if (task == TaskDrain || task == TaskSync) && s.engineStalled != nil {
+		*s.engineStalled = append(*s.engineStalled, fn)
 	} else {
 		s.c.tasks = append(s.c.tasks, fn)
 	}

@@ -108,10 +108,9 @@ func (s *scheduler) endRound(awaitsAcks bool) {
 
 // nextRound returns when the policies need one, unless that is after a time.
 func (s *scheduler) nextRound(next time.Duration) time.Duration {
+	next = s.late.nextDue(next)
 	if len(s.backlogs.line) > 0 {
-		next = s.backlogs.since
-	} else {
-		next = s.late.nextDue(next)
+		next = min(next, s.backlogs.dueAt)
 	}
 	if s.gathered {
 		next = min(next, s.wroteAt+gatherTimeout)

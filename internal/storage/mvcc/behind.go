@@ -48,6 +48,12 @@ func (w *writeBehind) filling() *buffer.Buffer { return (*w.list.Load())[0] }
 func (o Options) bufferBytes() int { return int(2 * o.MemTableBytes) }
 func (o Options) maxBuffered() int { return o.bufferBytes() * 7 / 4 }
 
+// FlushIsLate reports whether commits will soon have to wait for a flush. Those that can be put off should be.
+func (e *Engine) FlushIsLate() bool {
+	w := &e.behind
+	return w.held.Load() > int64(e.opts.bufferBytes()*3/2) && len(*w.list.Load()) > 1
+}
+
 // readyAhead is how far beyond a busy buffer's end its memory is ready.
 func (o Options) readyAhead() int { return o.bufferBytes() / 16 }
 
