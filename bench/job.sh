@@ -7,7 +7,8 @@
 # Later flags override those of the size.
 set -euo pipefail
 bin=$PWD/bin/bench
-eights=(--node-cpus 0-7/8-15/16-23 --driver-cpus 24-31 --set node.memory=7GiB --ranges 8000 --rates 550000)
+# The last core is left to the disk's interrupts, which would hold up the driver (README.md).
+eights=(--node-cpus 0-7/8-15/16-23 --driver-cpus 24-30 --set node.memory=7GiB --ranges 8000 --rates 550000)
 case ${1:-} in
 build)
 	go -C "$(dirname "$0")" build -buildvcs=false -o "$bin/bench" . &

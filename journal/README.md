@@ -135,6 +135,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [steady-tail](decisions/steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
 | [pauses](decisions/pauses.md) | What holds a node up apart from its disk, and can collections be made cheaper? |
 | [rarer-collections](decisions/rarer-collections.md) | Why does a collection hurt so much, and what makes it rarer or shorter? |
+| [the-last-milliseconds](decisions/the-last-milliseconds.md) | Can a frame take fewer round trips to the disk, and why was the driver late? |
 | [the-tail-by-events](decisions/the-tail-by-events.md) | How many slow writes does a collection, a catch-up or a later freeze cost, and which switches help? |
 | [other-traffic](decisions/other-traffic.md) | What do large values, bursts and many splits and merges do to the p99? |
 | [cost-of-an-op](decisions/cost-of-an-op.md) | What does waiting for memory cost an op, in the nodes and the client, and how far is the peak from PostgreSQL's? |
@@ -235,6 +236,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
 | [scale](runs/scale.md) | What broke at 300 servers, and at 1,000? |
+| [where-the-time-goes-at-sixty-million](runs/where-the-time-goes-at-sixty-million.md) | At full size, which stages do requests wait in, and what made each slow second slow? |
 | [where-the-time-goes-on-one-machine](runs/where-the-time-goes-on-one-machine.md) | At 550,000 ops/s on three nodes, which stages do the typical and the slowest requests wait in? |
 | [half-a-million-ranges](runs/half-a-million-ranges.md) | Does the whole job hold on 300 servers at its real size? |
 | [where-the-time-goes-in-a-fleet](runs/where-the-time-goes-in-a-fleet.md) | On 306 servers, what are the machines doing, and how far is that from their limit? |

@@ -49,6 +49,7 @@ type lane struct {
 // drive runs the traffic and the archival, and reports on them.
 func (r *run) drive(ctx context.Context, report *Report) {
 	r.mergeCounter.take(ctx)
+	runtime.GC() // or the load's garbage would bring on a collection of the driver's, which counts as latency
 	lanes := r.newLanes()
 	r.monitor.begin(Running, int64(r.Duration), lanes)
 	cost, start := Cost{}.since(), r.now() // no request falls due before there is a lane to send it
