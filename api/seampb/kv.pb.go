@@ -1328,8 +1328,8 @@ type Mutation struct {
 	Ceiling *int64 `protobuf:"zigzag64,8,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	// A PUT that finds a value is declined as APPEND_ONLY. A node sets it for a certificate, so it is no part of what a request ID names. It needs cluster version 4.
 	Creates bool `protobuf:"varint,9,opt,name=creates,proto3" json:"creates,omitempty"`
-	// These let a PUT or a TOUCH bring back a deleted key. The new version's number is at least least_version, and a key that was
-	// absent gets created as its time of creation. Neither is part of what a request ID names. They need cluster version 5.
+	// These let a PUT or a TOUCH bring back a deleted key. The new version's number is at least least_version, and its time of
+	// creation is at most created. Neither is part of what a request ID names. They need cluster version 5.
 	LeastVersion  int64 `protobuf:"varint,10,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
 	Created       int64 `protobuf:"varint,11,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -205,18 +205,6 @@ func TestImportKeepsSequenceNumbers(t *testing.T) {
 	s.mentions(`"sequence":3`, "export", "--prefix", "acct/")
 }
 
-func TestAdviceToAddExceptsAKeyThatWasPutBack(t *testing.T) {
-	t.Parallel()
-	_, s := startCluster(t, local.Config{Nodes: 1})
-	s.ok("add", "acct/alice", "100")
-	at := fmt.Sprint(decode[item](s, "timestamp", "del-range", "--prefix", "acct/").Timestamp)
-	s.ok("add", "acct/alice", "5")
-	s.stdin = s.ok("export", "--prefix", "acct/", "--deleted-from", at)
-	if _, said, code := s.run("import", "-"); code != 3 || !strings.Contains(said, "Run none for a key that a restore or an import has put back") {
-		t.Errorf("the undo exits with %d, and says %s", code, said)
-	}
-}
-
 // A node of release 0.4 would halt at a write that sets a version, so none is made until the upgrade.
 func TestUndoBeforeTheUpgradeNamesTheCounters(t *testing.T) {
 	t.Parallel()

@@ -276,7 +276,7 @@ func (s *session) restorePrefix(ctx context.Context, c *client.Client, from stri
 	return s.fill(c, false, at, func(f *rows.Filler) error {
 		return read(ctx, image, keys.Prefix(prefix), func(row rows.Row) error {
 			if !bytes.Equal(as, prefix) { // a copy undoes nothing
-				row.Key, row.Created = slices.Concat(as, row.Key[len(prefix):]), 0
+				row.Key, row.Modified = slices.Concat(as, row.Key[len(prefix):]), 0
 			} else if deletedFrom == 0 {
 				row = row.PastLostWrites(time.Duration(c.Now() - at))
 			}

@@ -54,6 +54,8 @@ func (s *session) fill(c *client.Client, overwrite bool, at int64, source func(*
 		if l.IsOwed() {
 			owed = true
 			fmt.Fprintf(s.err, "  %s\n", addCommand(l))
+		} else if l.Cause == rows.MayBeBack {
+			fmt.Fprintf(s.err, "  Only if that was a payment, add the value under the request ID %s, with the date %d.\n", l.RequestID(), l.Date)
 		}
 	}
 	err := source(f)
@@ -79,7 +81,7 @@ func (s *session) fill(c *client.Client, overwrite bool, at int64, source func(*
 	if f.Lost == 0 {
 		return s.printApplied(filledJSON{f.Written, f.Kept, stamp(at)}, "%s", text)
 	} else if owed {
-		text += ` If a counter began again from 0, run the "seam add" below its name, which applies only once. Run none for a key that a restore or an import has put back, which would then have the value twice.`
+		text += ` If a counter began again from 0, run the "seam add" below its name, which applies only once. Run none for a key that somebody has set by hand.`
 	}
 	return exitError{exitNo, fmt.Errorf("%s named above could not be put back. %s", plural(f.Lost, "lost value"), text)}
 }

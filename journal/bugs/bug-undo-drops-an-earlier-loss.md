@@ -23,8 +23,6 @@ Without `--at`, the restore refuses if keys were deleted at several times, and l
 
 `cmd/seam/undo_runbook_test.go` runs both of the runbook's commands as printed: twice, killed halfway, and after a second delete.
 
-## What is left
+## Later
 
-An independent test put a balance back with `restore --prefix` at version 4, and repeated the undo after the upgrade. That advised an add of the balance, which doubled it.
-A write at version 4 cannot carry the mark that shows which value is back, and a plain export lacks the times for it. To the undo such a key looks like one that began again.
-The advice now excepts such keys (`TestAdviceToAddExceptsAKeyThatWasPutBack`), which is no fix: `undo-advises-a-second-add` is open. A request ID on each such write might mark it, and was not tried.
+The advice to add a lost value [could double it](undo-advised-a-second-add.md).

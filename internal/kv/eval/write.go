@@ -127,8 +127,8 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 	switch o.change {
 	case seampb.Mutation_PUT:
 		v := a.successor(present, o.value, max(1, o.leastVersion-present.Count), ts)
-		if !present.Live() && o.created != 0 {
-			v.Created = min(o.created, ts)
+		if o.created != 0 {
+			v.Created = min(v.Created, o.created)
 		}
 		return a.store(key, present, v)
 	case seampb.Mutation_ADD:

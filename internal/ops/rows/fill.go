@@ -52,7 +52,7 @@ func (f *Filler) Put(ctx context.Context, row Row) error {
 		}
 	}
 	f.keys[string(row.Key)], f.bytes = true, f.bytes+len(row.Key)+len(row.Value)
-	if f.version == 0 && (row.Created != 0 || row.Version > 1) {
+	if f.version == 0 && (row.Modified != 0 || row.Version > 1) {
 		v, err := client.ClusterVersion(ctx, f.Client)
 		if err != nil {
 			return err
@@ -63,7 +63,7 @@ func (f *Filler) Put(ctx context.Context, row Row) error {
 	earlier := row.DeletedAt != 0 && bytes.Equal(row.Key, f.last)
 	overwrite := f.Overwrite && !earlier
 	f.last = row.Key
-	if row.DeletedAt != 0 && row.Created != 0 && !overwrite {
+	if row.DeletedAt != 0 && row.Modified != 0 && !overwrite {
 		f.inFlight.Go(func() { f.note(row, f.revive(ctx, row)) })
 		return nil
 	} else if earlier {
@@ -88,7 +88,7 @@ func (f *Filler) putOf(row Row, overwrite bool) *seampb.Mutation {
 	if row.Version > 1 && f.canRevive() {
 		put.LeastVersion = row.Version
 	}
-	if row.Created != 0 && f.canRevive() {
+	if row.Modified != 0 && f.canRevive() {
 		put.Created = row.revivedAt()
 	}
 	return put

@@ -17,6 +17,7 @@ type Cause string
 
 const (
 	WrittenAgain Cause = "the key has had another value since"
+	MayBeBack    Cause = "the key began again with just that value, so somebody may have put it back"
 	DeletedAgain Cause = "it was put back before, and the key has been deleted since"
 	OlderIsBack  Cause = "an older value of the key was put back instead"
 	Superseded   Cause = "the key has lost a later value too"
@@ -40,15 +41,16 @@ type Loss struct {
 func (l Loss) IsOwed() bool { return l.Cause == WrittenAgain && isCounter(l.Value) }
 
 // RequestID names the write that makes up for the loss. It is the same in every run, and from every source.
-func (l Loss) RequestID() string { return fmt.Sprintf("lost-%d", l.Created) }
+func (l Loss) RequestID() string { return fmt.Sprintf("lost-%d", l.Modified) }
 
 // revivedAt is the time of creation that the row's key gets as it is put back. No other write can give it that,
 // since a delete must come between. So every later run knows that this very value is back, whatever has been added since.
 func (r Row) revivedAt() int64 { return r.Modified + 1 }
 
-// isIn reports whether an item has gone on from the row's value.
+// isIn reports whether an item is the row's value, or has gone on from it. The row's own time of creation does not show that,
+// since the older value that it began with may have been put back once more.
 func (r Row) isIn(item client.Item) bool {
-	return item.Created == r.Created || item.Created == r.revivedAt()
+	return item.Modified == r.Modified || item.Created == r.revivedAt()
 }
 
 // dateOf returns a time before any undo of the row's delete.
@@ -109,6 +111,16 @@ func (f *Filler) countOn(ctx context.Context, lost Row, found client.Item) error
 		return err
 	} else if added.State == client.RequestApplied {
 		return client.ErrConditionFailed
+	}
+	// A put by hand, or before cluster version 5, leaves no mark. Only the value that it wrote can give it away.
+	first, err := f.Client.Get(ctx, lost.Key, client.At(found.Created))
+	if errors.Is(err, client.ErrTooOld) {
+		first.Item = found
+	} else if err != nil {
+		return err
+	}
+	if bytes.Equal(first.Value, lost.Value) {
+		return MayBeBack
 	}
 	return WrittenAgain
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"unicode/utf8"
 
@@ -34,7 +35,7 @@ type line struct {
 	Sequence jsontext.Value `json:"sequence,omitzero"`
 	// Earlier means that the next line has the key's later value.
 	Earlier bool `json:"earlier,omitzero"`
-	// DeletedAt marks a value that a delete took. Only then does an import use Timestamp and Created.
+	// DeletedAt marks a value that a delete took. Only then does an import use Created.
 	DeletedAt jsontext.Value `json:"deleted_at,omitzero"`
 	Timestamp jsontext.Value `json:"timestamp,omitzero"`
 	Created   jsontext.Value `json:"created,omitzero"`
@@ -44,7 +45,7 @@ type line struct {
 // A Row is a key's value as some source has it. Numbers that the source lacks are 0.
 type Row struct {
 	client.Item
-	// DeletedAt is set if a delete took the value. Writing the row undoes that, unless Created is 0, as in a copy.
+	// DeletedAt is set if a delete took the value. Writing the row undoes that, unless Modified is 0, as in a copy.
 	DeletedAt int64
 	// Earlier means that the source goes on with the key's later value.
 	Earlier bool
@@ -210,6 +211,8 @@ func parse(text []byte, escaped bool) (row, error) {
 	}
 	if err == nil && l.DeletedAt != nil {
 		err = cmp.Or(number("deleted_at", l.DeletedAt, &r.DeletedAt), number("timestamp", l.Timestamp, &r.Modified), number("created", l.Created, &r.Created))
+	} else if r.stamped && isCounter(value) {
+		_ = number("timestamp", l.Timestamp, &r.Modified) // one that no export wrote names no value
 	}
 	return r, err
 }
@@ -219,7 +222,7 @@ func number(name string, text jsontext.Value, to *int64) error {
 	n, err := strconv.ParseInt(string(bytes.Trim(text, `"`)), 10, 64)
 	if text == nil {
 		return fmt.Errorf(`it has no "%s"`, name)
-	} else if err != nil || n <= 0 || name == "sequence" && n > seampb.MaxLeastVersion {
+	} else if err != nil || n <= 0 || n == math.MaxInt64 || name == "sequence" && n > seampb.MaxLeastVersion {
 		return fmt.Errorf(`"%s" must be a positive whole number, as an export writes it, and is %.30s`, name, text)
 	}
 	*to = n
