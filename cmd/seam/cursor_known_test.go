@@ -6,23 +6,36 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/seamkv/seam/client"
 	"github.com/seamkv/seam/internal/ops/local"
 	"github.com/seamkv/seam/internal/testing/knownbug"
 )
 
-func TestReaderOfARestoredClusterIsToldThatItsCursorIsGone(t *testing.T) {
-	if knownbug.Shows(t, "cursor-begins-anew-after-a-restore") {
+// The old cluster is ahead because it has gone on serving. A clock that jumped after its last backup does the same.
+func TestFeedRefusesABareTimestampOfAnotherCluster(t *testing.T) {
+	if knownbug.Shows(t, "bare-timestamp-after-a-restore") {
 		return
 	}
 	_, old := startCluster(t, local.Config{Nodes: 1})
-	_, s := startCluster(t, local.Config{Nodes: 1})
-	place, create := t.TempDir(), []string{"cursor", "create", "w", "--prefix", "j/"}
-	old.ok(create...)
-	old.ok("put", "j/unread", "paid")
+	cluster, s := startCluster(t, local.Config{Nodes: 1})
+	place := t.TempDir()
 	old.ok("backup", "--to", place)
 	s.ok("restore", "--from", place)
-	if _, _, code := s.run(create...); code == 0 {
-		t.Error("the cursor begins anew, after a change that its reader has not had")
+	unread := decode[item](s, "timestamp", "put", "j/unread", "paid").Timestamp
+	var reached int64
+	eventually(t, "the old cluster passes that write", func() bool {
+		reached = decode[item](old, "timestamp", "put", "j/lost", "paid").Timestamp
+		return reached > unread
+	})
+	eventually(t, "the new one follows", func() bool { return decode[item](s, "timestamp", "put", "k", "").Timestamp > reached })
+	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true})
+	must(t, err)
+	defer c.Close()
+	for _, err := range c.Watch(t.Context(), []byte("j/"), []byte("j0"), client.WatchOptions{After: reached}) {
+		if err == nil {
+			t.Error("the feed resumes after a change that its reader has not had")
+		}
+		break
 	}
 }
 

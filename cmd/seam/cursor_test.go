@@ -239,6 +239,8 @@ func TestRestoreDropsEarlierCursors(t *testing.T) {
 	s.ok("cursor", "create", "w", "--prefix", "j/")
 	s.ok("restore", "--from", place)
 	s.prints("[]\n", "cursor", "list", "--json")
+	s.fails(3, "before a restore", "cursor", "create", "w", "--prefix", "j/")
+	s.ok("cursor", "drop", "w")
 	s.prints("paid\n", "get", "j/1", "--at", strings.TrimSpace(s.ok("cursor", "create", "w", "--prefix", "j/")))
 }
 

@@ -26,3 +26,19 @@ That holds only for a bare timestamp. A feed now resumes from [a position](../de
 
 **Later.** An independent test gave `--ahead` to a standby that was open already. The command exited with 0, and the time stayed, since the ranges take it only as they open.
 It now fails and says so, unless the record has that time from a run within the last minute (`TestAheadIsRefusedOnceAStandbyHasOpenedWithoutIt`).
+
+## Why a bare timestamp cannot be refused
+
+`bare-timestamp-after-a-restore` stays open, with the expected failure `TestFeedRefusesABareTimestampOfAnotherCluster`. No clock need be wrong, if the old cluster goes on serving.
+
+Two readers ask the new cluster for the changes after T, which it has passed. One has T from the old cluster, and must be refused. The other has made a copy at T in the new one, and must be served.
+The requests are the same, and nothing that the old cluster did after its last backup has reached the new one. These ways to make them differ were weighed, and none was built.
+
+| option | why not |
+| --- | --- |
+| A restored cluster takes only positions, and the times of its own pins and cursors. | It is complete. But a feed after a scan, `--from` with a time of day, and every etcd watch would fail there for good. |
+| It does so only for two hours after it opens. | That is just when readers make new copies, and the old cluster may serve for longer. |
+| Each cluster's checkpoints have its mark in their low bits. | A reader may also resume from a change's timestamp or a revision, and older Go clients work out checkpoints themselves. |
+| It remembers each timestamp that it has refused as the future. | It misses a reader that first comes later. |
+
+A position is the timestamp with what it lacks, and every checkpoint comes with one. A reader with a cursor [now gets an error](cursor-began-anew-after-a-restore.md) too.

@@ -34,7 +34,6 @@ The ends share the cursors' 12 KiB. If live cursors need the room, the oldest la
 
 `TestLateCallsOnACursorUndoNothing`, `TestCursorEndsOnceItKeepsTooManyBytes`, and each package's test of a call on a cursor.
 
-## What is left
+## Later
 
-A restored cluster knows nothing of the old one's cursors, so a create there begins anew, and only `new` says so. Backups could carry the names as lapsed.
-But then every reader that follows the guide would stop at a failover until its cursor was dropped, to protect those that do not. `TestReaderOfARestoredClusterIsToldThatItsCursorIsGone` is expected to fail.
+A cursor also [began anew after a restore](cursor-began-anew-after-a-restore.md).

@@ -7,10 +7,12 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/wire"
 )
 
 // A cursor is a pin on one span. It is created at or after the GC limit and only moves on, so no key's limit ever falls (R38).
@@ -165,11 +167,51 @@ func (c *Copy) LapseCursor(cursor *seampb.Cursor) *seampb.SystemUpdate_Put {
 	return c.ending(cursor, true).withPins(c.Pins, c.Horizon)
 }
 
-// DropHistory returns the put that drops all cursors, and all pins but those of backups.
+// DropHistory returns the put that has all cursors lapse, and drops all pins but those of backups.
 func (c *Copy) DropHistory() *seampb.SystemUpdate_Put {
 	next := c
 	for _, cursor := range c.Cursors {
-		next = next.ending(cursor, false)
+		next = next.ending(cursor, true)
 	}
 	return next.withPins(slices.DeleteFunc(slices.Clone(c.Pins), func(p *seampb.Pin) bool { return p.By != byBackup }), c.Horizon)
+}
+
+// readers returns the cursors that have not been dropped, in the order of their names. They have no times, so an advance changes nothing.
+func (c *Copy) readers() (all Cursors) {
+	for i, cursor := range slices.Concat(c.Cursors, c.CursorLog.GetEnded()) {
+		if i < len(c.Cursors) || cursor.Lapsed {
+			all = append(all, &seampb.Cursor{Name: cursor.Name, Start: cursor.Start, End: cursor.End, By: cursor.By})
+		}
+	}
+	slices.SortFunc(all, func(a, b *seampb.Cursor) int { return strings.Compare(a.Name, b.Name) })
+	return all
+}
+
+// Readers returns what a backup has of the record of the pins, or nil.
+func (c *Copy) Readers() *seampb.SystemRecord {
+	if all := c.readers(); len(all) > 0 {
+		return &seampb.SystemRecord{Key: PinsKey, Value: wire.Encode(&seampb.Pins{Cursors: all})}
+	}
+	return nil
+}
+
+// InheritCursors returns any put that is needed to hold another cluster's cursors as lapsed, in place of those that it took before.
+// A reader that comes over from there must not begin anew unawares. It needs cluster version 5.
+func (c *Copy) InheritCursors(other *Copy) []*seampb.SystemUpdate_Put {
+	next, theirs := c.WithCursorLog(), other.readers()
+	first := next.NextChange()
+	for _, ended := range c.CursorLog.GetEnded() {
+		if inherited := ended.Lapsed && ended.Timestamp == 0; inherited && theirs.Named(ended.Name) == nil {
+			next = next.ending(ended, false)
+		}
+	}
+	for _, cursor := range theirs {
+		if c.Cursors.Named(cursor.Name) == nil && !c.Ended(cursor.Name).GetLapsed() {
+			next = next.ending(cursor, true)
+		}
+	}
+	if next.NextChange() == first {
+		return nil
+	}
+	return []*seampb.SystemUpdate_Put{next.withPins(c.Pins, c.Horizon)}
 }

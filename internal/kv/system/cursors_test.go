@@ -38,3 +38,16 @@ func TestCursorsLimitOnlyTheirSpans(t *testing.T) {
 		t.Errorf("after one has expired: %+v", c)
 	}
 }
+
+// A following backup writes a manifest whenever these change, and a standby a record.
+func TestAdvanceChangesNothingForABackup(t *testing.T) {
+	a, b := &seampb.Cursor{Name: "a", Timestamp: 1}, &seampb.Cursor{Name: "b", Timestamp: 2}
+	before, after := &Copy{Cursors: Cursors{a, b}}, &Copy{Cursors: Cursors{b, {Name: "a", Timestamp: 3}}, Horizon: 2}
+	if !before.Readers().EqualVT(after.Readers()) {
+		t.Error(before.Readers(), after.Readers())
+	}
+	standby, err := Decode(Records{{Key: PinsKey, Value: new(Copy).InheritCursors(before)[0].Value}})
+	if err != nil || !standby.Ended("a").GetLapsed() || standby.InheritCursors(after) != nil {
+		t.Error(standby, err)
+	}
+}

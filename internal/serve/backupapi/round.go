@@ -357,7 +357,7 @@ func (r *round) release(addr string) {
 }
 
 // notBackedUp are the system records that mean nothing to another cluster.
-var notBackedUp = []string{system.PinsKey, system.AgesKey, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, system.UsedKey, system.RestoredKey, system.StandbyKey, system.FollowedKey}
+var notBackedUp = []string{system.AgesKey, system.BackupsKey, system.AuthorsKey, system.EarlierJobsKey, system.UsedKey, system.RestoredKey, system.StandbyKey, system.FollowedKey}
 
 // finish writes the manifest, with the system records as they are now.
 func (r *round) finish(ctx context.Context) error {

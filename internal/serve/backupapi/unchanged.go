@@ -23,7 +23,13 @@ type lastManifest struct {
 }
 
 func backedUp(c *system.Copy) system.Records {
-	return slices.DeleteFunc(slices.Clone(c.Records), func(record *seampb.SystemRecord) bool { return slices.Contains(notBackedUp, record.Key) })
+	records := slices.Clone(c.Records)
+	if i := slices.IndexFunc(records, func(record *seampb.SystemRecord) bool { return record.Key == system.PinsKey }); i >= 0 {
+		records[i] = c.Readers()
+	}
+	return slices.DeleteFunc(records, func(record *seampb.SystemRecord) bool {
+		return record == nil || slices.Contains(notBackedUp, record.Key)
+	})
 }
 
 // followsQuietly returns the owner's last manifest, if the round begins there and has found no change of any key. The owner

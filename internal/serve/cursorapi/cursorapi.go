@@ -252,8 +252,8 @@ func (c call) mayBeginAnew(name string, now *system.Copy) error {
 	case ended.GetLapsed() && c.asOf == 0: // a Go client of release 0.4, which could not drop it
 		return c.mayChange(ended)
 	case ended.GetLapsed():
-		return cmp.Or(c.mayChange(ended), status.Errorf(codes.NotFound,
-			"it has expired or kept too much history, so the changes after %d are gone: drop it, create it again, and begin with a new copy", ended.Timestamp))
+		return cmp.Or(c.mayChange(ended), status.Error(codes.NotFound,
+			"it has expired, has kept too much history, or is from before a restore, so its changes are gone: drop it, create it again, and begin with a new copy"))
 	case c.since(ended.GetChanged()):
 		return status.Error(codes.NotFound, "it has been dropped since this call began")
 	case c.since(now.CursorLog.GetForgotten()):

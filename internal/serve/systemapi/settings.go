@@ -10,6 +10,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/system"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -39,7 +40,7 @@ func (s *Service) ChangeSettings(ctx context.Context, req *seampb.ChangeSettings
 		}}))
 }
 
-// Import takes over another cluster's settings, policies and audit trail. Status tells if this one has too few nodes for them.
+// Import takes over another cluster's settings, policies, audit trail and cursors' names. Status tells if this one has too few nodes for them.
 func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seampb.ClusterSettings, error) {
 	other, entries, err := imported(req.Records)
 	if err != nil {
@@ -52,8 +53,15 @@ func (s *Service) Import(ctx context.Context, req *seampb.ImportRequest) (*seamp
 				return nil, err
 			}
 			puts, err := putTaken(c, taken)
-			return append(puts, entries...), err
+			return slices.Concat(puts, entries, s.inheritCursors(c, other)), err
 		}}))
+}
+
+func (s *Service) inheritCursors(c, other *system.Copy) []*seampb.SystemUpdate_Put {
+	if s.cfg.Version() < uint32(version.Five) {
+		return nil
+	}
+	return c.InheritCursors(other)
 }
 
 // imported checks another cluster's records, and returns the puts that add its audit trail, and the folders of its archives.

@@ -2,6 +2,7 @@ package systemapi
 
 import (
 	"context"
+	"slices"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/system"
@@ -31,9 +32,9 @@ func (s *Service) SwapStandby(ctx context.Context, was, next *seampb.Standby, re
 			return nil, err
 		}
 		puts, err := putTaken(c, taken)
-		update.Puts, update.Trims = append(append(puts, put), entries...), trims
+		update.Puts, update.Trims = slices.Concat(append(puts, put), entries, s.inheritCursors(c, other)), trims
 		return update, err
-	}, system.StandbyKey, system.FollowedKey, system.SettingsKey, system.PoliciesKey)
+	}, system.StandbyKey, system.FollowedKey, system.SettingsKey, system.PoliciesKey, system.PinsKey)
 	if err != nil {
 		return nil, err
 	}
