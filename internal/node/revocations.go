@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/diskfile"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/net/certs"
 )
 
@@ -21,7 +22,7 @@ func markFolder(cfg Config) {
 	if _, err := cfg.FS.Stat(path); !errors.Is(err, fs.ErrNotExist) || cfg.CertsDir != "" && hasStore(cfg) {
 		return
 	}
-	if err := diskfile.Replace(cfg.FS, path, path+".new", nil); err != nil {
+	if err := saveRevocations(cfg, nil); err != nil {
 		cfg.Logger.Warn("cannot create the file of revocations", "err", err)
 	}
 }
@@ -31,7 +32,7 @@ func hasStore(cfg Config) bool {
 	return err == nil
 }
 
-// loadCerts comes before the store opens. A store without the file last ran release 0.4.
+// loadCerts comes before the store opens, which ends the trace that release 0.4 has left in it. One without the file last ran that too.
 func (n *Node) loadCerts() (*certs.Source, error) {
 	kept, errKept := n.keptRevocations()
 	if errKept != nil && !errors.Is(errKept, fs.ErrNotExist) {
@@ -41,12 +42,19 @@ func (n *Node) loadCerts() (*certs.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hasStore(n.cfg) && errors.Is(errKept, fs.ErrNotExist) {
+	_, noTrace := n.cfg.FS.Stat(n.cfg.FS.PathJoin(n.cfg.Dir, storeFolder, store.OldStagingFolder))
+	if noTrace == nil || hasStore(n.cfg) && errors.Is(errKept, fs.ErrNotExist) {
 		if names := source.RevokeChains(); len(names) > 0 {
 			n.cfg.Logger.Warn("the data folder is of release 0.4, so authorities that follow their holders in revoked.crt stay revoked", "authorities", names)
+			_ = saveRevocations(n.cfg, source.Revocations()) // keepRevocations tries again, and warns
 		}
 	}
 	return source, nil
+}
+
+func saveRevocations(cfg Config, all []byte) error {
+	path := cfg.FS.PathJoin(cfg.Dir, revocationsFile)
+	return diskfile.Replace(cfg.FS, path, path+".new", bytes.Clone(all))
 }
 
 func (n *Node) keptRevocations() ([]byte, error) {
@@ -60,12 +68,11 @@ func (n *Node) keptRevocations() ([]byte, error) {
 
 // keepRevocations saves them apart from their use, so that a slow disk holds up none.
 func (n *Node) keepRevocations() {
-	path := n.path(revocationsFile)
 	saved, unsaved := n.keptRevocations()
 	for warned := false; ; {
 		_, changed := n.certs.RevocationSum()
 		if all := n.certs.Revocations(); unsaved != nil || !bytes.Equal(all, saved) {
-			if err := diskfile.Replace(n.cfg.FS, path, path+".new", bytes.Clone(all)); err != nil {
+			if err := saveRevocations(n.cfg, all); err != nil {
 				if !warned {
 					n.cfg.Logger.Warn("cannot save the revocations, and will keep trying", "err", err)
 				}

@@ -38,7 +38,7 @@ The same bytes could mean that both are to be revoked, and under release 0.4 the
 - A node whose store has no `revocations.pem` last ran 0.4, and takes every block as that did. From then on it keeps and spreads them like any other.
   At first only a node with TLS wrote the file, and only once its store was open. An independent test killed a new node in between, and gave TLS to one that had run with `--insecure`. Both revoked an intermediate for good, in silence.
   Now the file comes before a new store, and at any start without TLS (`TestOnlyAFolderOfRelease04LacksTheFileOfRevocations`). A node also logs what it revokes in this way.
-  The file cannot show that 0.4 has run again since, and that release leaves no other sure trace. So the guide has an operator delete it after going back. That is still open.
+  The file cannot show that 0.4 has run again since. [A folder that only 0.4 makes](../bugs/going-back-revived-an-authority.md) does.
 - Otherwise the node warns. Unless the authority is in its own chain, it also sets `seam_certificate_unreadable` until the list is plain. That covers a new cluster which is given an old list.
 - `seam certs revoke` writes such an authority twice.
 

@@ -138,7 +138,9 @@ func TestCallsAreAnsweredWhenTheEngineCannotBeRead(t *testing.T) {
 // A node that is killed while it receives snapshots leaves their files behind, up to
 // snapshot.max-staged-bytes. If the disk is then full, those files hold the room that it needs to start.
 func TestLeftoverStagedFilesDoNotKeepAStoreShut(t *testing.T) {
-	opensBeside(t, "store/staging/000001.sst")
+	for _, folder := range []string{"staged", "staging"} {
+		t.Run(folder, func(t *testing.T) { opensBeside(t, "store/"+folder+"/000001.sst") })
+	}
 }
 
 // The same if it is killed while it saves the copy of a replica that has diverged.

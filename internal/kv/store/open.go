@@ -115,7 +115,7 @@ func (s *opening) openFiles(cfg Config, random *rand.Rand) (err error) {
 	})
 	// Staged snapshots and unfinished copies have no owners now (R13), and may hold the room that opening needs.
 	if err == nil || errors.Is(err, syscall.ENOSPC) {
-		err = errors.Join(err, cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, stagingFolder)), s.keeper.dropUnfinished())
+		err = errors.Join(err, cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, stagingFolder)), cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, OldStagingFolder)), s.keeper.dropUnfinished())
 	}
 	if err != nil {
 		if errors.Is(err, syscall.ENOSPC) {

@@ -19,7 +19,9 @@ import (
 
 // A store's folder holds its two halves, and the snapshots that it is receiving.
 const (
-	stagingFolder = "staging"
+	stagingFolder = "staged"
+	// OldStagingFolder is made by every opening of release 0.4 or before, and removed by every other.
+	OldStagingFolder = "staging"
 	// LogFolder may be a link to another disk.
 	LogFolder = "log"
 	// StateFolder is the engine's.

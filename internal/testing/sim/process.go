@@ -23,7 +23,7 @@ import (
 const (
 	dataDir    = "data"
 	engineDir  = dataDir + "/state"
-	stagingDir = dataDir + "/staging"
+	stagingDir = dataDir + "/staged"
 
 	parityEvery = 5 * time.Second
 
