@@ -81,7 +81,7 @@ func (w *wreck) salvage(nodes ...int) (result *salvage.Result, lost []string) {
 		}))
 	}
 	for key := range w.written {
-		if !right[key] {
+		if isRight, found := right[key]; !isRight && (found || w.written[key] != nil) {
 			lost = append(lost, key)
 		}
 	}
@@ -298,17 +298,14 @@ func TestSalvageKeepsALoggedPutThoughAMergedRangesLogIsFreed(t *testing.T) {
 	salvageBehindAFreedMerge(t, 16<<10).requireWhole(t)
 }
 
-// So small a value is in a table, whose bad page costs the keys near it.
-func TestSalvageOwnsUpToWhatAMergedRangesFreedLogCosts(t *testing.T) {
+// So small a value is in a table, whose bad page costs the keys near it. They come from the third node, which cannot vouch for them.
+func TestSalvageKeepsLoggedWritesOverABadTableThoughAMergedRangesLogIsFreed(t *testing.T) {
 	t.Parallel()
 	got := salvageBehindAFreedMerge(t, 20)
-	for _, key := range got.lost {
-		owned := slices.ContainsFunc(got.Sources, func(s *salvage.Source) bool { return s.Doubtful() && s.Span().Contains([]byte(key)) })
-		if !owned || key < string(statementKey(500)) || key >= string(statementKey(1500)) {
-			t.Errorf("it lost %s, which is far from the bad page, or in no doubtful span (%v)", key, owned)
-		}
+	got.requireWhole(t)
+	if !slices.ContainsFunc(got.Sources, func(s *salvage.Source) bool { return s.Doubtful() && s.Span().Contains(statementKey(1000)) }) {
+		t.Error("the keys near the bad page are in no doubtful span")
 	}
-	t.Log("it lost", got.lost)
 }
 
 type salvaged struct {
@@ -365,12 +362,24 @@ func salvageBehindAFreedMerge(t *testing.T, size int) salvaged {
 	w.Restart(0)
 	eventually(t, "the second node to lead", func() bool { return w.kv.TransferLeader(briefly(t), statementKey(10), w.Node(1).StoreID()) == nil })
 	w.write(key, key+1, 2, size)
+	w.change(key + 1)
 	w.write(20, 50, 2, 16<<10)
 	w.Stop(1)
 	w.salvage(0)
 	w.Restart(2)
 	result, lost := w.salvage(2, 0)
 	return salvaged{result, lost}
+}
+
+// change deletes a key, and has a transaction put the next and delete the third.
+func (w *wreck) change(first int) {
+	_, err := w.kv.Delete(w.t.Context(), statementKey(first))
+	must(w.t, err)
+	_, err = w.kv.Commit(w.t.Context(), client.NewTxn().Put(statementKey(first+1), []byte("changed")).Delete(statementKey(first+2)))
+	must(w.t, err)
+	for i, value := range [][]byte{nil, []byte("changed"), nil} {
+		w.written[string(statementKey(first+i))] = value
+	}
 }
 
 // awaitApplied waits until a node has applied all that was written.

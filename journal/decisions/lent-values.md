@@ -30,7 +30,7 @@ Only the last was built. The tables keep each lost value's timestamp, and a comm
 
 ## What is left
 
-A replica that is behind cannot pass a merge whose right log was freed. It can still lend a lost value, so a bad page of a value file now costs nothing there. A bad page of a table still gives older values, which is the known issue `salvage-behind-a-merge`.
+A replica that is behind cannot pass a merge whose right log was freed. It can still lend a lost value, so a bad page of a value file now costs nothing there. A bad page of a table takes its keys from that replica, [with the logged writes on top](../bugs/salvage-dropped-logged-writes.md).
 
 A lender whose log needs a value that is lost on every replica lends nothing from there on.
 A lost value that an applied entry of the log still has is not used, since an entry does not say which timestamp it gave.

@@ -47,15 +47,18 @@ func (c carrier) request(store uint64, req *Request) *Request {
 }
 
 func (c carrier) Examine(requests []*Request) ([]*Response, error) {
-	return c.ask(c.stores.Examine, requests)
+	return c.ask(c.stores.Examine, requests, false)
 }
 
 func (c carrier) Export(requests []*Request) ([]*Response, error) {
-	return c.ask(c.stores.Export, requests)
+	return c.ask(c.stores.Export, requests, true)
 }
 
-func (c carrier) ask(send func([]*Request) ([]*Response, error), requests []*Request) ([]*Response, error) {
-	borrows := func(req *Request) bool { return len(req.loans())+len(req.borrowed()) > 0 }
+func (c carrier) ask(send func([]*Request) ([]*Response, error), requests []*Request, exports bool) ([]*Response, error) {
+	behind := func(p *Part) bool { return exports && p.Source.Ahead != nil }
+	borrows := func(req *Request) bool {
+		return len(req.loans())+len(req.borrowed()) > 0 || slices.ContainsFunc(req.Parts, behind)
+	}
 	responses, err := send(slices.DeleteFunc(slices.Clone(requests), borrows))
 	if err != nil {
 		return nil, err
@@ -78,6 +81,16 @@ func (c carrier) ask(send func([]*Request) ([]*Response, error), requests []*Req
 				return nil, err
 			}
 			req.Values = append(req.Values, values...)
+		}
+		for _, p := range req.Parts {
+			if !behind(p) {
+				continue
+			}
+			logged, err := c.Examine([]*Request{c.request(p.Source.Ahead.Store, &Request{Parts: []*Part{{Source: p.Source.Ahead}}, Logged: true})})
+			if err != nil {
+				return nil, err
+			}
+			p.Later = logged[0].Values
 		}
 		one, err := send([]*Request{req})
 		if err != nil {

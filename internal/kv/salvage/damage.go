@@ -13,6 +13,7 @@ import (
 
 // Damage costs only the keys that no survivor can read. Each replica near it first catches up from the others' logs (lend.go).
 // A replica with a hole is then passed over if others do as well, and otherwise only the hole is taken from them.
+// If they are behind, it still gives the writes in its tail that need no earlier value (blind.go).
 //
 // If a log needs a hole's keys, it is applied as if they were absent. That may move the timestamps of later writes,
 // so the result counts only as a minority's, and any replica that can apply the same log exactly comes first.
@@ -152,6 +153,8 @@ func (d *damage) patch(best *keys.Map[*Source], span keys.Span, tried []uint64) 
 					filler.Reason = "no replica can read it"
 				} else if filler.Range != s.Range || filler.Through != s.Through { // a write to both might be cut in two
 					filler.Support, filler.Reason = Support_MINORITY, "its best replica cannot read it"
+					filler.Ahead = s.over(filler.Span())
+					filler.Ahead.Borrows = nil
 				}
 				sources = append(sources, filler)
 			}

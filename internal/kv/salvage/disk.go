@@ -56,6 +56,8 @@ func (d Disk) Examine(ctx context.Context, req *Request) (*Response, error) {
 		return d.losses(req.Losses.Span())
 	} else if len(req.Lost) > 0 && len(req.Parts) == 1 {
 		return d.lend(req.Parts[0].Source, req.Lost, req.Values)
+	} else if req.Logged && len(req.Parts) == 1 {
+		return d.logged(req.Parts[0].Source)
 	}
 	response := &Response{}
 	var sound []*Part
@@ -190,10 +192,10 @@ func (d Disk) Export(ctx context.Context, req *Request, to backup.Bucket) (*Resp
 
 func (d Disk) export(p *Part, values []*Value, w *backup.Writer) error {
 	unproven := unprovenPieces{source: p.Source, after: map[string]int64{}}
-	puts := blindPuts{}
+	blind := blindWrites{}
 	b, data, err := d.replay(p.Source, values, func(index uint64, entry *wire.Writes, data *eval.State) {
 		unproven.visit(index, entry, data)
-		puts.visit(entry)
+		blind.visit(entry, data)
 	})
 	if err == nil {
 		err = p.endLocks(b, data)
@@ -205,6 +207,10 @@ func (d Disk) export(p *Part, values []*Value, w *backup.Writer) error {
 	if err != nil {
 		return err
 	}
+	reached := data.Closed
+	for _, v := range p.Later {
+		data.Closed = max(data.Closed, v.Timestamp)
+	}
 	for piece := range p.pieces(data).Overlapping(p.Source.Span()) {
 		span := piece.Span
 		w.Begin(&backup.Span{
@@ -212,7 +218,10 @@ func (d Disk) export(p *Part, values []*Value, w *backup.Writer) error {
 			RequestThreshold: data.RequestThreshold, CallThreshold: data.CallThreshold, DatedThreshold: data.DatedThreshold,
 			Doubt: piece.Value.before, Intact: piece.Value.intact,
 		})
-		modified, err := replaceMissed(b, span, data, values, puts)
+		modified, err := replaceMissed(b, span, data, values, blind)
+		if err == nil {
+			err = putLater(b, within(p.Later, span), reached, data, modified)
+		}
 		if err == nil {
 			err = exportSpan(b, span, data, modified, w, &unproven)
 		}

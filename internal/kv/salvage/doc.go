@@ -5,6 +5,7 @@
 //	support.go  whether a majority shows that replica's log to be complete
 //	damage.go   what is taken in place of keys that cannot be read
 //	values.go   how replicas stand in for each other's lost values
+//	blind.go    which logged writes count though their keys cannot be read
 //	lend.go     how replicas then catch up from each other's logs, whose entries carry.go brings
 //	disk.go     what a replica holds once its tail is applied, and the file that it is written to
 //	settle.go   what becomes of the transactions that were under way

@@ -875,7 +875,9 @@ type Source struct {
 	Values bool `protobuf:"varint,20,opt,name=values,proto3" json:"values,omitempty"`
 	Asked  bool `protobuf:"varint,21,opt,name=asked,proto3" json:"asked,omitempty"`
 	// Its range takes the rounds of a standby.
-	Following     bool `protobuf:"varint,22,opt,name=following,proto3" json:"following,omitempty"`
+	Following bool `protobuf:"varint,22,opt,name=following,proto3" json:"following,omitempty"`
+	// If it fills a hole of a better replica, and is behind: that one, whose tail may have later values of its keys.
+	Ahead         *Source `protobuf:"bytes,23,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1050,13 @@ func (x *Source) GetFollowing() bool {
 		return x.Following
 	}
 	return false
+}
+
+func (x *Source) GetAhead() *Source {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
 }
 
 // Sessions is what a source shows, at the end of its tail, of those that were under way.
@@ -1310,7 +1319,7 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05Stage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\xe1\x04\n" +
+	"\x05state\x18\x03 \x01(\v2\x18.seam.wire.v1.RangeStateR\x05state\"\x90\x05\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x122\n" +
@@ -1333,7 +1342,8 @@ const file_internal_kv_salvage_salvage_proto_rawDesc = "" +
 	"\x05lossy\x18\x13 \x01(\bR\x05lossy\x12\x16\n" +
 	"\x06values\x18\x14 \x01(\bR\x06values\x12\x14\n" +
 	"\x05asked\x18\x15 \x01(\bR\x05asked\x12\x1c\n" +
-	"\tfollowing\x18\x16 \x01(\bR\tfollowingJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\xad\x01\n" +
+	"\tfollowing\x18\x16 \x01(\bR\tfollowing\x12-\n" +
+	"\x05ahead\x18\x17 \x01(\v2\x17.seam.salvage.v1.SourceR\x05aheadJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\xad\x01\n" +
 	"\bSessions\x12)\n" +
 	"\x04held\x18\x01 \x03(\v2\x15.seam.salvage.v1.HeldR\x04held\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.seam.salvage.v1.BatchR\abatches\x12,\n" +
@@ -1414,16 +1424,17 @@ var file_internal_kv_salvage_salvage_proto_depIdxs = []int32{
 	6,  // 19: seam.salvage.v1.Source.holes:type_name -> seam.salvage.v1.Hole
 	5,  // 20: seam.salvage.v1.Source.recipes:type_name -> seam.salvage.v1.Recipe
 	6,  // 21: seam.salvage.v1.Source.borrows:type_name -> seam.salvage.v1.Hole
-	11, // 22: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
-	12, // 23: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
-	20, // 24: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
-	21, // 25: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
-	20, // 26: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 22: seam.salvage.v1.Source.ahead:type_name -> seam.salvage.v1.Source
+	11, // 23: seam.salvage.v1.Sessions.held:type_name -> seam.salvage.v1.Held
+	12, // 24: seam.salvage.v1.Sessions.batches:type_name -> seam.salvage.v1.Batch
+	20, // 25: seam.salvage.v1.Sessions.proven:type_name -> seam.v1.SessionStep
+	21, // 26: seam.salvage.v1.Held.session:type_name -> seam.v1.Session
+	20, // 27: seam.salvage.v1.Batch.step:type_name -> seam.v1.SessionStep
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_salvage_proto_init() }

@@ -614,7 +614,9 @@ type Request struct {
 	// Examine, in place of parts: list the keys of this span whose newest values are lost.
 	Losses *Hole `protobuf:"bytes,11,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Examine, with one part: give what it has for each of these.
-	Lost          []*Value `protobuf:"bytes,12,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*Value `protobuf:"bytes,12,rep,name=lost,proto3" json:"lost,omitempty"`
+	// Examine, with one part: give the values and deletions that its tail leaves, whatever the keys held before.
+	Logged        bool `protobuf:"varint,13,opt,name=logged,proto3" json:"logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +733,13 @@ func (x *Request) GetLost() []*Value {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Request) GetLogged() bool {
+	if x != nil {
+		return x.Logged
+	}
+	return false
 }
 
 // Value is a key whose newest value a store has lost, and the best that another has.
@@ -891,7 +900,9 @@ type Part struct {
 	Dropped []byte `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	Until   int64  `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
 	// If the source is following: the standby, to whose time it goes back.
-	Standby       *seampb.Standby `protobuf:"bytes,6,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby *seampb.Standby `protobuf:"bytes,6,opt,name=standby,proto3" json:"standby,omitempty"`
+	// What the replica that is ahead of the source has logged, in key order. A deletion has no count.
+	Later         []*Value `protobuf:"bytes,7,rep,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +975,13 @@ func (x *Part) GetUntil() int64 {
 func (x *Part) GetStandby() *seampb.Standby {
 	if x != nil {
 		return x.Standby
+	}
+	return nil
+}
+
+func (x *Part) GetLater() []*Value {
+	if x != nil {
+		return x.Later
 	}
 	return nil
 }
@@ -1237,7 +1255,7 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\n" +
 	"EndRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\"\r\n" +
-	"\vEndResponse\"\xe0\x03\n" +
+	"\vEndResponse\"\xf8\x03\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
@@ -1253,7 +1271,8 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\x06values\x18\n" +
 	" \x03(\v2\x16.seam.salvage.v1.ValueR\x06values\x12-\n" +
 	"\x06losses\x18\v \x01(\v2\x15.seam.salvage.v1.HoleR\x06losses\x12*\n" +
-	"\x04lost\x18\f \x03(\v2\x16.seam.salvage.v1.ValueR\x04lost\"\xac\x01\n" +
+	"\x04lost\x18\f \x03(\v2\x16.seam.salvage.v1.ValueR\x04lost\x12\x16\n" +
+	"\x06logged\x18\r \x01(\bR\x06logged\"\xac\x01\n" +
 	"\x05Value\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x17\n" +
 	"\alost_at\x18\x02 \x01(\x10R\x06lostAt\x12\x1c\n" +
@@ -1264,14 +1283,15 @@ const file_internal_kv_salvage_service_proto_rawDesc = "" +
 	"\x05value\x18\a \x01(\fR\x05value\"c\n" +
 	"\x04Lent\x12)\n" +
 	"\x04loan\x18\x01 \x01(\v2\x15.seam.salvage.v1.LoanR\x04loan\x120\n" +
-	"\aentries\x18\x02 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\xdd\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x16.seam.salvage.v1.EntryR\aentries\"\x8b\x02\n" +
 	"\x04Part\x12/\n" +
 	"\x06source\x18\x01 \x01(\v2\x17.seam.salvage.v1.SourceR\x06source\x12.\n" +
 	"\aunlocks\x18\x02 \x03(\v2\x14.seam.v1.SessionStepR\aunlocks\x12\x18\n" +
 	"\aunknown\x18\x03 \x03(\fR\aunknown\x12\x18\n" +
 	"\adropped\x18\x04 \x01(\fR\adropped\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x10R\x05until\x12*\n" +
-	"\astandby\x18\x06 \x01(\v2\x10.seam.v1.StandbyR\astandby\"\xa8\x02\n" +
+	"\astandby\x18\x06 \x01(\v2\x10.seam.v1.StandbyR\astandby\x12,\n" +
+	"\x05later\x18\a \x03(\v2\x16.seam.salvage.v1.ValueR\x05later\"\xa8\x02\n" +
 	"\bResponse\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.seam.salvage.v1.SessionsR\bsessions\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x127\n" +
@@ -1362,32 +1382,33 @@ var file_internal_kv_salvage_service_proto_depIdxs = []int32{
 	25, // 16: seam.salvage.v1.Part.source:type_name -> seam.salvage.v1.Source
 	21, // 17: seam.salvage.v1.Part.unlocks:type_name -> seam.v1.SessionStep
 	26, // 18: seam.salvage.v1.Part.standby:type_name -> seam.v1.Standby
-	27, // 19: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
-	25, // 20: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
-	28, // 21: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
-	24, // 22: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
-	11, // 23: seam.salvage.v1.Response.values:type_name -> seam.salvage.v1.Value
-	20, // 24: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
-	19, // 25: seam.salvage.v1.FinishRequest.encryption:type_name -> seam.v1.Encryption
-	2,  // 26: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
-	4,  // 27: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
-	6,  // 28: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
-	8,  // 29: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
-	1,  // 30: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
-	1,  // 31: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
-	1,  // 32: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
-	3,  // 33: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
-	5,  // 34: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
-	7,  // 35: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
-	9,  // 36: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
-	14, // 37: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
-	14, // 38: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
-	14, // 39: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
-	33, // [33:40] is the sub-list for method output_type
-	26, // [26:33] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	11, // 19: seam.salvage.v1.Part.later:type_name -> seam.salvage.v1.Value
+	27, // 20: seam.salvage.v1.Response.sessions:type_name -> seam.salvage.v1.Sessions
+	25, // 21: seam.salvage.v1.Response.unreadable:type_name -> seam.salvage.v1.Source
+	28, // 22: seam.salvage.v1.Response.stretches:type_name -> seam.salvage.v1.Stretch
+	24, // 23: seam.salvage.v1.Response.entries:type_name -> seam.salvage.v1.Entry
+	11, // 24: seam.salvage.v1.Response.values:type_name -> seam.salvage.v1.Value
+	20, // 25: seam.salvage.v1.FinishRequest.manifest:type_name -> seam.backup.v1.Manifest
+	19, // 26: seam.salvage.v1.FinishRequest.encryption:type_name -> seam.v1.Encryption
+	2,  // 27: seam.salvage.v1.Salvage.Describe:input_type -> seam.salvage.v1.DescribeRequest
+	4,  // 28: seam.salvage.v1.Salvage.Probe:input_type -> seam.salvage.v1.ProbeRequest
+	6,  // 29: seam.salvage.v1.Salvage.Enroll:input_type -> seam.salvage.v1.EnrollRequest
+	8,  // 30: seam.salvage.v1.Salvage.End:input_type -> seam.salvage.v1.EndRequest
+	1,  // 31: seam.salvage.v1.Salvage.Examine:input_type -> seam.salvage.v1.Piece
+	1,  // 32: seam.salvage.v1.Salvage.Export:input_type -> seam.salvage.v1.Piece
+	1,  // 33: seam.salvage.v1.Salvage.Finish:input_type -> seam.salvage.v1.Piece
+	3,  // 34: seam.salvage.v1.Salvage.Describe:output_type -> seam.salvage.v1.Description
+	5,  // 35: seam.salvage.v1.Salvage.Probe:output_type -> seam.salvage.v1.ProbeResponse
+	7,  // 36: seam.salvage.v1.Salvage.Enroll:output_type -> seam.salvage.v1.EnrollResponse
+	9,  // 37: seam.salvage.v1.Salvage.End:output_type -> seam.salvage.v1.EndResponse
+	14, // 38: seam.salvage.v1.Salvage.Examine:output_type -> seam.salvage.v1.Response
+	14, // 39: seam.salvage.v1.Salvage.Export:output_type -> seam.salvage.v1.Response
+	14, // 40: seam.salvage.v1.Salvage.Finish:output_type -> seam.salvage.v1.Response
+	34, // [34:41] is the sub-list for method output_type
+	27, // [27:34] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_kv_salvage_service_proto_init() }

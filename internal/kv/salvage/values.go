@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/wire"
@@ -171,20 +170,9 @@ func (d Disk) replay(s *Source, values []*Value, visit Visitor) (*mvcc.Batch, *e
 	return b, data, err
 }
 
-// blindPuts has the last value that a tail puts under each key with no condition. That does not depend on a lost one.
-type blindPuts map[string][]byte
-
-func (puts blindPuts) visit(entry *wire.Writes) {
-	for _, w := range entry.GetWrites() {
-		if m := w.Mutation; m != nil && m.Kind == seampb.Mutation_PUT && len(m.Conditions) == 0 && !m.Creates {
-			puts[string(w.Key)] = m.Value
-		}
-	}
-}
-
 // replaceMissed gives each key of a span whose value is lost, or that the batch has missed, its stand-in or a deletion.
-// Those have the closed timestamp, to come last. A key that ends with a blind put keeps that. It returns the stand-ins' own.
-func replaceMissed(b *mvcc.Batch, span keys.Span, data *eval.State, values []*Value, puts blindPuts) (modified map[string]int64, _ error) {
+// Those have the closed timestamp, to come last. A key that ends with a blind write keeps that. It returns the stand-ins' own.
+func replaceMissed(b *mvcc.Batch, span keys.Span, data *eval.State, values []*Value, blind blindWrites) (modified map[string]int64, _ error) {
 	values, modified = within(values, span), map[string]int64{}
 	for _, v := range values {
 		if _, err := b.Get(v.Key, math.MaxInt64, data.Tombstones); err != nil { // which misses it, unless it was lent
@@ -195,13 +183,17 @@ func replaceMissed(b *mvcc.Batch, span keys.Span, data *eval.State, values []*Va
 		key, last := []byte(missed), mvcc.Version{}
 		if !span.Contains(key) {
 			continue
-		} else if present, err := b.Present(key, data.Tombstones); err != nil {
+		}
+		present, err := b.Present(key, data.Tombstones)
+		if err != nil {
 			return nil, err
-		} else if value, put := puts[missed]; put && present.Live() && bytes.Equal(present.Value, value) {
+		}
+		settled := blind.left(missed, present)
+		if settled && present.Live() {
 			continue
 		}
 		for _, v := range within(values, keys.Only(key)) {
-			if v.Timestamp != 0 && !data.Tombstones.Hides(key, v.Timestamp) {
+			if !settled && v.Timestamp != 0 && !data.Tombstones.Hides(key, v.Timestamp) {
 				last, modified[missed] = v.version(), v.Timestamp
 			}
 		}
