@@ -11,4 +11,17 @@ If both had written full backups and the later had decayed, the restore advised 
 
 **The tests** are `TestEveryRaceShowsWhateverCannotBeRead`, `TestNoRaceOfAnEarlierReleasePassesInSilence` and `TestEveryReaderRefusesARaceThatEndsInAPartialManifest`.
 
-**What is left** is `race-before-receipts`, in places that have none. A copy's partial manifests before the other's full backup look just like those of a job that gave them up, since they name no author. The expected failure is `TestRaceWithoutReceiptsIsRefused`.
+## Places without receipts
+
+A partial manifest of release 0.4 names no author. So one that came just before a full backup was taken for a round that its job had given up, even if a drill had written that full backup.
+But a cluster records the time of each round before it writes, and a full backup carries that record. A reader now refuses if none of those authors can have had a round at the partial manifest's time.
+That takes one more read for such a full backup. The test is `TestFullBackupAfterAnotherCopysPartialManifestIsRefused`.
+
+**What is left** is `race-before-receipts`. In each case a sound cluster can leave the very same files, and those must restore.
+
+| the race | the sound place that looks the same |
+| --- | --- |
+| The full backup's author had other rounds since the partial manifest, or a job for another place had. A record keeps only an author's last two times. | The partial manifest was an earlier round of that author. |
+| The other copy's full backup cannot be read. This gets a warning. | One manifest of the cluster's own has decayed. |
+
+The files are written, so no later release can add what they lack. The expected failure is `TestRaceWithoutReceiptsIsRefused`.

@@ -41,6 +41,11 @@ func (all *Authors) Ran(at int64) bool {
 	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.Through == at || w.Through-w.Gap == at })
 }
 
+// mayHaveRun reports whether the authors of a full backup may have had a round of an earlier time. One that began with that backup has not.
+func (all *Authors) mayHaveRun(at, full int64) bool {
+	return slices.ContainsFunc(all.Authors, func(w *Author) bool { return w.mayEndAt(at) && (w.Through != full || w.Gap > 0) })
+}
+
 // Note records an author's round. The oldest makes room for it, unless some place has many.
 func (all *Authors) Note(id uint32, place string, at int64) {
 	noted := &Author{Id: id, Place: uint32(hashOf([]byte(place))), Through: at}

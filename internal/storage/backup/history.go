@@ -5,6 +5,7 @@ package backup
 // shows how a place's backups descend from each other and which are lost, even if no file can be read (R42).
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,8 @@ type Entry struct {
 	whole, partial bool
 	// receipt is that of the whole manifest, or else that of the partial one. A cluster before version 5 writes none.
 	receipt *receipt
+	// givenUp is the last of the partial manifests without receipts that come just before a full backup, if there are any.
+	givenUp Name
 }
 
 // File returns the name of the entry's manifest.
@@ -125,13 +128,15 @@ func readHistory(ctx context.Context, b Bucket, after int64, prefixes ...string)
 	h := History(slices.SortedFunc(maps.Values(entries), func(a, b Entry) int { return a.compare(b.Name) }))
 	// Without receipts, a full backup does not say that it follows the partial manifests which its job has given up.
 	var kept History
-	beforeFull := false
+	nextWhole := -1
 	for _, e := range slices.Backward(h) {
 		if e.whole {
-			beforeFull = e.Full()
+			nextWhole = len(kept)
 		}
-		if e.whole || e.receipt != nil || !beforeFull {
+		if e.whole || e.receipt != nil || nextWhole < 0 || !kept[nextWhole].Full() {
 			kept = append(kept, e)
+		} else {
+			kept[nextWhole].givenUp = cmp.Or(kept[nextWhole].givenUp, e.Name)
 		}
 	}
 	slices.Reverse(kept)

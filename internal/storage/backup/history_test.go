@@ -205,6 +205,23 @@ func TestEveryReaderRefusesARaceThatEndsInAPartialManifest(t *testing.T) {
 	}
 }
 
+func TestFullBackupAfterAnotherCopysPartialManifestIsRefused(t *testing.T) {
+	for _, raced := range []bool{true, false} {
+		for _, id := range []uint32{1, 3} {
+			real := newScribe(t, false)
+			real.write(full, 10)
+			writer := real.copyAs(id)
+			if real.write(inPart, 15); !raced {
+				writer = real.copyAs(id)
+			}
+			writer.write(full, 20)
+			if reach, err := ReadReach(t.Context(), real.bucket, 0); err != nil || (reach.Fork == 10) != raced {
+				t.Errorf("raced is %v, and the author %d: %v, %v", raced, id, reach, err)
+			}
+		}
+	}
+}
+
 // The job was stopped amid its round at 15, and a new one had looked at the place before that landed.
 func TestRoundThatLandsLateIsNoRival(t *testing.T) {
 	for _, k := range []kind{full, changes, inPart} {

@@ -44,6 +44,9 @@ func (h History) judge(ctx context.Context, b Bucket) (v verdict, _ error) {
 		if h[x].Timestamp == h[x+1].Timestamp {
 			continue
 		}
+		if rivals := t.passedOver(x + 1); rivals != nil && (v.rivals == nil || rivals.Fork < v.rivals.Fork) {
+			v.rivals = rivals
+		}
 		// Entries of one time hold one state. The first has the latest beginning, and the last is the full one.
 		follows, y := h[x+1].follows(), x+1
 		for y+1 < len(h) && h[y+1].Timestamp == h[y].Timestamp {
@@ -119,6 +122,19 @@ func (t *trial) witness(x, y int) (_ *Authors, by int) {
 		}
 	}
 	return nil, 0
+}
+
+// passedOver returns the rivals, if a full backup follows a partial manifest that none of its authors can have given up.
+func (t *trial) passedOver(y int) *Rivals {
+	full := t.History[y]
+	if full.givenUp == (Name{}) {
+		return nil
+	}
+	all, partial := t.read(y).GetAuthors(), Entry{Name: full.givenUp, partial: true}
+	if all == nil || all.Forgotten >= t.History[y-1].Timestamp || all.mayHaveRun(partial.Timestamp, full.Timestamp) {
+		return nil
+	}
+	return &Rivals{partial, full, ForkBefore(t.History[:y], History{partial})}
 }
 
 type kinship int
