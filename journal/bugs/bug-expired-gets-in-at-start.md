@@ -59,3 +59,8 @@ A caller that was idle while its node heard the time would have been in doubt ag
 **The cost.** With TLS, a node that restarts while all its peers are down no longer answers reads of the past. Nor does a machine that has a range's majority, until it hears another machine.
 
 **The tests.** `TestNodeServesNoDataUntilItHasHeardTheTime` reads the past through each interface, and calls every method of every service that the program links. `TestIdleCallerIsJudgedByATimeThatItsNodeNoLongerHears` is the other. The mutants are `unjudged-stream` and `unjudged-etcd-watch`.
+
+## Two more ideas
+
+A node could save the latest time that it has agreed on, and never judge by an earlier one. That would help only with a certificate that had expired before the node stopped, and a cluster whose time had once jumped would then shut its operator out.
+It could also take the time of the caller's clock, but that is the word of the very caller in doubt. Neither was built.

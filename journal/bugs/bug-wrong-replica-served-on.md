@@ -96,3 +96,6 @@ Nor was a running hash of each range, which replicas would compare as they apply
 In another the client did add 2, and nothing went wrong. B never saw the write and C is empty, so all three stores are the same in both, and so is all that they do next.
 In the second, A must refill the others and serve, or one lost disk would end a range. So it does in the first, after which the replicas agree, and no check can tell.
 `TestWrongLeaderThatRefillsBothFollowersIsFoundOut` is expected to fail.
+
+A later look at comparing every answer found that it would not close the first either. A conditional write is judged on the leader's data, so its answer would have to wait until a follower had applied it too, which adds a round trip to every payment.
+The one node that then compares and sends the answer can still spoil it in its own memory. Only a caller that asks several replicas itself is safe, and that is another protocol, for Byzantine faults.

@@ -26,3 +26,11 @@ Backups, feeds and an operator's reads go on, since the last writes exist nowher
 ## What is left
 
 The old cluster serves for about three seconds after it reaches the place, and for good if it never does, if its backup is stopped or paused, or if the flag is left out. `TestOldClusterThatMissesItsMarkTakesNoWrite` shows that. `TestOldClusterStopsOnlyOnRequest` holds the rest.
+
+## Why nothing short of a lease closes that
+
+In one history the old cluster loses its way to the place, and nothing else happens. In the other it is cut off in the same way, and the standby is opened. It sees the same in both, so it stops in both, or in neither.
+To stop in both is a lease. An outage of the bucket would then stop a healthy ledger, and an opening could lose no less than now unless it waited out the lease. Only an operator can choose that, so it would be a new mode, and no fix of this one.
+The same holds for the first seconds after the mark, unless each write first asks the place.
+
+The old nodes could also be stopped by their clients. A client that has seen the new cluster could tell the old one, but the writes that are lost are those of a client that has not.
