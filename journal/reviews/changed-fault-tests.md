@@ -2347,6 +2347,8 @@ A model that had not changed them read these.
 | `TestNodeServesNoDataUntilItHasHeardTheTime` | Stricter. Its set-up waits for the follower to have the write, and now checks that the read finds it. |
 
 `TestSilentClientWithACallOpenIsDroppedSooner` failed once in a later run. The reader notes that a client was heard only after it has started the call, which can fall amid the test's three keepalives.
-The test now allows for one such note, and requires the drop at the second silence in a row, by the connection's own count. No second reader has seen that change.
+The test now allows for one such note, and requires the drop at the second silence in a row, by the connection's own count.
+A second reader found it **as strict**. A drop at a later silence leaves a higher count, and six keepalives are far fewer than the 30 of an idle client. With the drop moved to the third silence, or with open calls ignored, it failed 500 runs of 500, and unchanged it passed 5,000.
+It would no longer notice a keepalive that counts nothing, up to three times. The code has no such path but the reader's note, which is the race. Neither version checks that the ping comes first, which `TestSilentClientIsDropped` does for an idle client.
 
 The readers also judged these scripts. `damageFiles` in `scenario_disk.go` is as strict, since byte 5000 is in a frame again. `dying.go` and `run.go` are stricter, since the oldest build and mixed clusters now spread too. No verdict names the two changed lines of `scenario.go`.
