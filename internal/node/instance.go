@@ -282,6 +282,9 @@ func (s served) Submit(reqs []arena.Request, to server.Responder) { s.SubmitIn(r
 func (s served) Leaders() int { return s.Stats().Leaders }
 
 func (s served) Inspect(req *seampb.InspectRequest) (resp *seampb.InspectResponse, err error) {
+	if !req.Brief { // the caller would take a range with no leader for one that cannot serve
+		s.AwaitFailovers()
+	}
 	stats := s.Stats()
 	resp = &seampb.InspectResponse{
 		Store: s.ID(), StagedBytes: stats.StagedBytes, SyncSeconds: stats.Pace.Waits[peers.Disk].Seconds(),

@@ -69,6 +69,8 @@ type Cluster struct {
 	surplus float64
 	// zoned is set if some leaders prefer a zone, so that their numbers may never be even.
 	calm, zoned bool
+	pressing    bool
+	lost        int
 	suitsFive   bool
 	roster      uint64
 	// clockFloor is the latest of any store.
@@ -97,6 +99,7 @@ func NewCluster(facts []Store) *Cluster {
 			s.numberAfter(&stores[i-1])
 		}
 		c.byID[s.ID] = s
+		c.lost += oneIf(s.Status >= Dead)
 		if s.Status != Gone {
 			c.roster += mix(s.ID, 0)
 		}
@@ -125,7 +128,7 @@ func NewCluster(facts []Store) *Cluster {
 		c.surplus = max(c.surplus, s.excess())
 	}
 	c.pace = pace(stores)
-	c.calm = !slices.ContainsFunc(stores, c.wantsChange)
+	c.calm, c.pressing = !slices.ContainsFunc(stores, c.wantsChange), slices.ContainsFunc(stores, presses)
 	c.ofFive = sync.OnceValue(func() *Cluster {
 		five := *c
 		five.replicas = MostReplicas
@@ -147,14 +150,23 @@ func (c *Cluster) viewFor(replicas int) *Cluster {
 // an idle range could do is then urgent.
 func (c *Cluster) Calm() bool { return c.calm }
 
-// A store that is dead, or has been emptied, may stay so for ever. It was silent or had
-// replicas before, so the ranges that it concerns are already awake.
+// Pressing reports whether there is more to see to than silent stores, which may return, and uneven leaders.
+func (c *Cluster) Pressing() bool { return c.pressing }
+
+// Lost counts the stores that are dead or gone.
+func (c *Cluster) Lost() int { return c.lost }
+
+// A store that is dead, or has been emptied, may stay so for ever. The ranges that it concerns were woken as it became so.
+func (s *store) spent() bool { return s.Status >= Dead || s.Leaving && s.Replicas == 0 }
+
+func presses(s store) bool {
+	unfit := s.Leaving || s.Full || s.Draining && s.Status == Live
+	return !s.spent() && (unfit || s.room < 0 || math.Abs(s.excess()) > replicaTolerance(&s))
+}
+
 func (c *Cluster) wantsChange(s store) bool {
-	if s.Status >= Dead || s.Leaving && s.Replicas == 0 {
-		return false
-	}
-	return !s.open() || s.room < 0 ||
-		math.Abs(s.excess()) > replicaTolerance(&s) || !s.slow() && !c.zoned && math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance()
+	uneven := !s.slow() && !c.zoned && math.Abs(float64(s.Leaders)-c.meanLeaders) > c.leaderTolerance()
+	return presses(s) || !s.spent() && (!s.open() || uneven)
 }
 
 // starved stores lack more than any other has to spare, as a new one among many

@@ -54,6 +54,8 @@ type Meter struct {
 	large                    bool
 	// usedAt is when a sample last found any request. The load does not show fewer than one a second.
 	usedAt time.Duration
+	// dividedAt is splitAt, but knows nothing of the time before the meter began.
+	dividedAt time.Duration
 	// markedAt is when the replica learned of the request marks, in witnessed time. checkAt is
 	// when the replicas' consistency is next checked, if this one leads then.
 	markedAt, checkAt time.Duration
@@ -62,6 +64,7 @@ type Meter struct {
 // Begin starts a zero Meter.
 func (m *Meter) Begin(now, witnessed time.Duration) {
 	m.countedAt, m.splitAt, m.largeAt, m.markedAt, m.busyAt, m.usedAt = now, now, now, witnessed, never, never
+	m.dividedAt = never
 }
 
 // Counter is what Count writes, only to be prefetched.
@@ -140,6 +143,11 @@ func (m *Meter) CountScan(bounds, read keys.Span, reverse bool, resp *seampb.Res
 
 // Load is in small requests a second. It may be called from anywhere.
 func (m *Meter) Load() float64 { return float64(m.rate.Load()) }
+
+// Unused reports whether the replica has had no request for a while, and no split.
+func (m *Meter) Unused(now time.Duration) bool {
+	return m.requests.Load() == m.counted && now >= max(m.usedAt, m.dividedAt)+idleAfter
+}
 
 // Sample works out the load, about once a second.
 func (m *Meter) Sample(now time.Duration, env *storeenv.Env) {
@@ -239,9 +247,11 @@ func holding(spans []keys.Span, key []byte) (count int) {
 // NoteSplit records that the range has just split. right is the other half's meter, or nil.
 // Each half of a hot range is taken to have half its load, so that neither has to find that out first.
 func (m *Meter) NoteSplit(now time.Duration, right *Meter) {
-	if m.splitAt = now; right == nil {
+	m.splitAt, m.dividedAt = now, now
+	if right == nil {
 		return
 	}
+	right.dividedAt = now
 	if m.checkAt != 0 && m.checkAt <= now {
 		right.checkAt = now
 	}

@@ -19,9 +19,7 @@ const (
 	retryAtOnce = 5 * time.Millisecond
 	// A store with fewReplicas reconciles them together, as waking a worker for each would cost more than the work.
 	fewReplicas = 256
-	// manyReplicas are more than a slow store could hand over without becoming far slower.
-	manyReplicas = 1000
-	// idleAfter is how long one of those must have had no request, besides its store's rush, to stay there.
+	// idleAfter is how long a range must have had no request to be idle. To stay with a slow store it needs the store's rush more.
 	idleAfter = 10 * time.Second
 )
 
@@ -43,7 +41,7 @@ func (ctl *Controller) Tick() {
 	if !ctl.clock.Due(ctl.reconcileAt) {
 		return
 	}
-	ctl.reconcileAt = ctl.clock.Now() + ctl.pacing.QuietFor(ctl.env.Cluster(), ctl.host)
+	ctl.reconcileAt = ctl.clock.Now() + ctl.pacing.QuietFor(ctl.env.Cluster(), ctl.host, ctl.unused())
 	if ctl.host.Held() <= fewReplicas {
 		ctl.reconcileAt = ctl.reconcileAt.Round(reconcileInterval / 2)
 	}
@@ -61,14 +59,19 @@ const calmShare, restlessShare = 500 * time.Microsecond, 50 * time.Microsecond
 
 // QuietFor is how long a range that needs nothing is left alone. It grows with the store's
 // replicas, so that an idle store's cost does not; but only while the cluster is calm, and
-// Unquiesce ends it when that is no longer so.
-func (p *Pacing) QuietFor(cluster *placement.Cluster, host Host) time.Duration {
-	if !cluster.Calm() {
-		return restlessQuiet(host)
+// Unquiesce ends it when that is no longer so. A range that is unused heeds only a pressing cluster. Since each look has its
+// chance of a transfer, that also lets the busy ranges' leaders go back to a store long before the idle ones.
+func (p *Pacing) QuietFor(cluster *placement.Cluster, host Host, unused bool) time.Duration {
+	switch held := time.Duration(host.Held()); {
+	case cluster.Calm():
+		return min(max(held*p.reconcileShare, reconcileInterval), max(longestQuiet, held*calmShare))
+	case unused && !cluster.Pressing():
+		return max(reconcileInterval, held*calmShare)
 	}
-	held := time.Duration(host.Held())
-	return min(max(held*p.reconcileShare, reconcileInterval), max(longestQuiet, held*calmShare))
+	return restlessQuiet(host)
 }
+
+func (ctl *Controller) unused() bool { return ctl.meter.Unused(ctl.clock.Now()) }
 
 func restlessQuiet(host Host) time.Duration {
 	return max(reconcileInterval, time.Duration(host.Held())*restlessShare)
@@ -76,7 +79,11 @@ func restlessQuiet(host Host) time.Duration {
 
 // Unquiesce has an idle range reconciled soon.
 func (ctl *Controller) Unquiesce() {
-	if within := reconcileInterval + ctl.leisure(); ctl.reconcileAt > ctl.clock.Now()+within {
+	within := reconcileInterval + ctl.leisure()
+	if cluster := ctl.env.Cluster(); !cluster.Calm() {
+		within = max(within, ctl.pacing.QuietFor(cluster, ctl.host, ctl.unused()))
+	}
+	if ctl.reconcileAt > ctl.clock.Now()+within {
 		ctl.ReconcileIn(time.Duration(ctl.clock.Rand().Int64N(int64(within))))
 	}
 }
@@ -97,8 +104,7 @@ func (ctl *Controller) leisure() time.Duration {
 
 // idleAmongMany reports whether the range stays with a slow store, where it keeps nobody waiting. It leaves once it is used.
 func (ctl *Controller) idleAmongMany() bool {
-	rush := ctl.env.Rush()
-	return (ctl.host.Held() > manyReplicas || rush > 0) && ctl.clock.Now() >= ctl.meter.usedAt+idleAfter+rush
+	return ctl.env.HasManyReplicas() && ctl.clock.Now() >= ctl.meter.usedAt+idleAfter+ctl.env.Rush()
 }
 
 // transferCanWait keeps a store's idle leaders from moving faster than its peers can take them. Such transfers time out, and end in elections.

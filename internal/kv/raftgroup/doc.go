@@ -69,7 +69,7 @@
 //
 // # What only decides when
 //
-// A bug in these can cost time, but cannot change what is committed: elector_campaign.go, elector_slow_disks.go, tally_health.go, tally_wait.go,
+// A bug in these can cost time, but cannot change what is committed: elector_campaign.go, elector_turns.go, elector_slow_disks.go, tally_health.go, tally_wait.go,
 // and the Replicator's files on catching up, rationing, transfers and full disks.
 //
 // # How it is checked

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/seamkv/seam/internal/kv/peers"
@@ -19,6 +20,8 @@ type Elector struct {
 	unsyncedSteps int
 	// rush lengthens its waits, from a start among very many replicas until it has had a leader and been recorded.
 	rush time.Duration
+	// atLeisure is set while it waits out its store's Leisure.
+	atLeisure atomic.Bool
 
 	log    *Log
 	config *Config
@@ -38,7 +41,10 @@ func (e *Elector) init(w *wiring, log *Log, config *Config, tally *Tally, replic
 // begin starts a run of Raft. A campaign follows after the delay, if no leader has spoken.
 func (e *Elector) begin(campaignDelay time.Duration) { e.campaignAt = e.clock.Now() + campaignDelay }
 
-func (e *Elector) end() { e.lead, e.election, e.ballots, e.unsyncedSteps = 0, election{}, ballots{}, 0 }
+func (e *Elector) end() {
+	e.endWaitForTurn()
+	e.lead, e.election, e.ballots, e.unsyncedSteps = 0, election{}, ballots{}, 0
+}
 
 func (e *Elector) leads() bool { return e.lead != 0 && e.lead == e.id }
 
@@ -65,6 +71,10 @@ func (e *Elector) takeRole(lead uint64) {
 		e.rush = 0
 	}
 	e.lead, e.ballots = lead, ballots{}
+	if e.putOff() {
+		e.endWaitForTurn()
+		e.campaignAt = 0
+	}
 	if lead == 0 {
 		e.campaignAt = max(e.campaignAt, e.clock.Now()+e.campaignBackoff())
 	} else {

@@ -30,8 +30,6 @@ const (
 	maxBackoffShift = 4
 	// timeWithin is how long awaitsTime waits.
 	timeWithin = 3 * time.Second
-	// A turn that comes lateTurn after its time shows that the worker has a backlog, which a wanted range would wait behind.
-	lateTurn = 200 * time.Millisecond
 )
 
 type election struct {
@@ -39,8 +37,12 @@ type election struct {
 	heardAt time.Duration
 	// probedAt is when an unanswered check on the leader began, or 0.
 	probedAt, pokedAt time.Duration
-	// putOff is set if the leader's store has failed, and the range waits for its turn to act on that. leaderEnded says that the store has restarted.
-	putOff, leaderEnded bool
+	// asked is set while that check is for somebody else's sake.
+	asked bool
+	// leaderEnded is set if the leader's store has restarted.
+	leaderEnded bool
+	// turnsTake is the time over which the store's ranges spread their failovers, while this one waits for its turn, and otherwise 0.
+	turnsTake time.Duration
 	// deferred is a pre-vote that came while the leader was still trusted.
 	deferred *received
 	// askedToLead is the term whose leader has asked this replica to take over, until takeOver acts on it.
@@ -58,10 +60,15 @@ type election struct {
 }
 
 func (e *Elector) tick() {
-	if e.lead != 0 && !e.trustsLeader() {
-		if e.putOff && e.probedAt == 0 && !e.hasTurn(e.env.Rush()) {
-			return
+	switch {
+	case e.lead == 0:
+	case e.trustsLeader():
+		if e.putOff() { // its store is back
+			e.heard()
 		}
+	case e.awaitsTurn():
+		return
+	default:
 		e.env.Counters.Failovers.Add(1)
 		e.forgetLeader()
 	}
@@ -74,7 +81,10 @@ func (e *Elector) tick() {
 
 // heard follows each message from the leader.
 func (e *Elector) heard() {
-	e.heardAt, e.probedAt, e.putOff, e.leaderEnded = e.clock.Now(), 0, false, false
+	if e.putOff() {
+		e.endWaitForTurn()
+	}
+	e.heardAt, e.probedAt, e.asked, e.leaderEnded = e.clock.Now(), 0, false, false
 }
 
 // peerChanged takes a change in a store's health, and reports whether it calls for a tick.
@@ -86,12 +96,11 @@ func (e *Elector) peerChanged(c peers.Change, member bool) bool {
 		}
 	case e.config.storeOf(e.lead) != c.Store:
 		return false
-	case e.env.Rush() > 0 && (c.Restarted || c.Health == peers.Silent) && e.probedAt == 0 && e.log.lastIndex() <= e.log.meta.Commit:
-		e.putOff, e.leaderEnded = true, e.leaderEnded || c.Restarted
-		e.drawTurn(e.env.Rush())
-		return false
 	case c.Restarted:
-		e.forgetLeader()
+		e.leaderEnded = true
+		if !e.awaitsTurn() {
+			e.forgetLeader()
+		}
 	}
 	return true
 }
@@ -102,21 +111,6 @@ func (e *Elector) trustsLeader() bool {
 	return store != 0 && !e.leaderEnded && !unanswered && e.env.Peers.Health(store) != peers.Silent && !e.tally.tooSickToLead(store)
 }
 
-func (e *Elector) expectRush() { e.rush = e.env.Rush() }
-
-func (e *Elector) drawTurn(rush time.Duration) {
-	e.campaignAt = e.clock.Now() + time.Duration(e.clock.Rand().Int64N(int64(rush)+1))
-	e.clock.WakeAt(e.campaignAt)
-}
-
-// hasTurn draws another if this one is late. So idle ranges go as fast as the store can, and no faster.
-func (e *Elector) hasTurn(rush time.Duration) bool {
-	if rush > lateTurn && e.clock.Now() > e.campaignAt+lateTurn {
-		e.drawTurn(rush)
-	}
-	return e.clock.Due(e.campaignAt)
-}
-
 // Wanted is for a follower that a caller has asked, which ends any wait for its turn. It reports whether it has a leader to send the caller to.
 func (e *Elector) Wanted() bool {
 	if e.lead == 0 && e.rush != 0 && !e.wanted {
@@ -125,7 +119,7 @@ func (e *Elector) Wanted() bool {
 		e.clock.WakeAt(e.campaignAt)
 	}
 	e.ProbeLeader()
-	return e.lead != 0 && (!e.putOff || e.trustsLeader())
+	return e.lead != 0 && (!e.putOff() || e.trustsLeader())
 }
 
 func (e *Elector) watchLeader() {
@@ -134,26 +128,41 @@ func (e *Elector) watchLeader() {
 	}
 	probeAt := e.heardAt + commitOverdue + e.rushUntilRecorded()
 	if e.log.lastIndex() <= e.log.meta.Commit && e.config.recorded() {
-		probeAt = (e.heardAt + max(idleProbeInterval, idleProbeQuiets*e.owner.QuietFor())).Truncate(idleProbeGrid)
+		probeAt = (e.heardAt + e.idleProbeAfter()).Truncate(idleProbeGrid)
 	}
 	if e.probedAt != 0 || e.clock.Due(probeAt) {
 		if e.config.unrecorded() {
 			e.tally.quorumReachable(&e.ballots)
 		}
 		e.owner.CollectIfObsolete()
-		e.ProbeLeader()
+		e.probe()
 	}
+}
+
+// idleProbeAfter differs among many ranges, all of which hear from their leaders at once when a store returns.
+func (e *Elector) idleProbeAfter() time.Duration {
+	after := max(idleProbeInterval, idleProbeQuiets*e.owner.QuietFor())
+	if e.env.HasManyReplicas() {
+		const steps = 61 // a prime, since a store's range IDs have patterns
+		after += after * time.Duration(e.rangeID%steps) / steps
+	}
+	return after
 }
 
 // ProbeLeader asks the leader for a heartbeat, and forgets it if none comes in time.
 func (e *Elector) ProbeLeader() {
-	now := e.clock.Now()
 	if e.lead == 0 || e.leads() {
 		return
 	}
-	if e.putOff {
+	if e.putOff() {
 		e.clock.WakeIn(0)
 	}
+	e.asked = true
+	e.probe()
+}
+
+func (e *Elector) probe() {
+	now := e.clock.Now()
 	if e.probedAt == 0 {
 		e.probedAt = now
 	}
@@ -187,7 +196,7 @@ func (e *Elector) AskToBePressed() {
 
 // AskToAdvance asks the leader to raise the closed timestamp.
 func (e *Elector) AskToAdvance(to int64) {
-	if e.putOff {
+	if e.putOff() {
 		e.ProbeLeader()
 	}
 	e.config.send(&wire.Message{Kind: wire.Message_ADVANCE, To: e.lead, Timestamp: to})

@@ -73,6 +73,8 @@ type Owner interface {
 	CollectIfObsolete()
 	// QuietFor is how long an idle leader may leave its range alone.
 	QuietFor() time.Duration
+	// Idle reports whether the replica has seen no request lately, and knows of nothing that a leader should see to.
+	Idle() bool
 
 	// RightFrozen reports whether this store's right range is durably frozen for an attempt
 	// at a merge. FreezeCommitted passes on the proof that it is going to be.

@@ -75,6 +75,7 @@ func (r *Replica) LogHasRoom() {
 type forRaft struct{ r *Replica }
 
 func (o forRaft) Schedule()                      { o.r.host.Schedule(o.r) }
+func (o forRaft) Idle() bool                     { return o.r.idle(o.r.View()) }
 func (o forRaft) Route() *seampb.Route           { return o.r.View().Route() }
 func (o forRaft) ProposeWaiting()                { o.r.requests.ProposeWaiting() }
 func (o forRaft) AdvanceTo(timestamp int64)      { o.r.requests.AdvanceTo(timestamp) }
@@ -91,7 +92,7 @@ func (o forRaft) Publish() {
 }
 
 func (o forRaft) QuietFor() time.Duration {
-	return o.r.env.Pacing.QuietFor(o.r.env.Cluster(), o.r.host)
+	return o.r.env.Pacing.QuietFor(o.r.env.Cluster(), o.r.host, o.r.meter.Unused(o.r.host.Now()))
 }
 
 func (o forRaft) Started() {

@@ -33,7 +33,7 @@ type control struct {
 	damagedAt   time.Duration
 	slack       time.Duration // by which the disk was last judged
 	ticks       int
-	calm        bool
+	cluster     *placement.Cluster // as of the last tick
 	shed        float64
 	maintaining atomic.Bool
 	tidying     atomic.Bool
@@ -119,10 +119,7 @@ func (c *control) tick() {
 	if c.shed = s.env.Peers.Pace(s.env.Store).Shed; c.shed != wasShed {
 		c.announceShed(wasShed)
 	}
-	wasCalm := c.calm
-	if c.calm = s.env.Cluster().Calm(); wasCalm && !c.calm {
-		s.visitAll((*replica.Replica).Unquiesce)
-	}
+	c.heedCluster()
 	s.confirmer.Expire(c.now)
 	c.receiver.Tick()
 	s.syncer.relieveLog()
@@ -146,6 +143,19 @@ func (c *control) tick() {
 		// Until it is tidied the engine keeps every table and memtable that it has
 		// replaced, so this must not wait for the log.
 		c.unlessRunning(&c.tidying, s.env.Engine.Tidy)
+	}
+}
+
+// heedCluster wakes the quiet ranges if there is more for them to do than at the last tick.
+func (c *control) heedCluster() {
+	was, is := c.cluster, c.store.env.Cluster()
+	c.cluster = is
+	if was == nil {
+		return
+	}
+	graver := !was.Pressing() && is.Pressing() || is.Lost() > was.Lost()
+	if was.Calm() && !is.Calm() || graver && c.store.env.HasManyReplicas() { // or they are awake already
+		c.store.visitAll((*replica.Replica).Unquiesce)
 	}
 }
 

@@ -59,6 +59,7 @@ func (k *floorKeeper) take(c admission.Call) {
 		return
 	}
 	env.RaiseFloor(at)
+	hastenFailovers(k.store, eval.SpanOf(c.Request.Read)) // a range with no leader cannot be closed
 	k.mu.Lock()
 	room := len(k.waiting) < maxFloorCalls
 	if room {

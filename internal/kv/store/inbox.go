@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
@@ -31,6 +32,23 @@ type assignedCall struct {
 type visit struct {
 	replica *replica.Replica
 	do      func(*replica.Replica)
+}
+
+// hastenFailovers is for a caller that needs the leaders of all of a span's ranges, and may not ask each. It reports whether any was waiting.
+func hastenFailovers(s *Store, span keys.Span) bool {
+	if s.runtime.Mono() > time.Duration(s.env.LeisureEnds.Load()) {
+		return false
+	}
+	var waiting []*replica.Replica
+	for h := range s.index.holders.Load().Overlapping(span) {
+		if h.Value != nil && h.Value.Raft().Elector().AtLeisure() {
+			waiting = append(waiting, h.Value)
+		}
+	}
+	if len(waiting) > 0 {
+		s.visit(waiting, func(r *replica.Replica) { r.Raft().Elector().Hasten() })
+	}
+	return len(waiting) > 0
 }
 
 // visit has the worker of each of some replicas call do, in no hurry.

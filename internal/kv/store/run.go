@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/seamkv/seam/internal/base/keys"
 )
 
 // Running is a store on real goroutines and clocks.
@@ -134,3 +136,11 @@ func (m *machine) runLoop(s *Store, loop int) {
 
 // Waking is that of peers.Table.
 func (r *Running) Waking() bool { return r.env.Peers.Waking() }
+
+// AwaitFailovers has the idle ranges replace their lost leaders now, and gives them a moment for that.
+func (r *Running) AwaitFailovers() {
+	const election, longest = 300 * time.Millisecond, 1500 * time.Millisecond
+	if hastenFailovers(r.Store, keys.Span{}) {
+		time.Sleep(min(r.env.BriskPace()+election, longest))
+	}
+}

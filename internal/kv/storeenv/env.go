@@ -59,10 +59,12 @@ type Env struct {
 	Used      atomic.Bool
 	Inherited Inherited
 	Floor     Floor
+	// LeisureEnds is a time on the monotonic clock, after which no range waits out its Leisure.
+	LeisureEnds atomic.Int64
 
 	settings atomic.Pointer[settings.Settings]
 	ranges   atomic.Int64
-	rush     atomic.Int64
+	replicas atomic.Int64
 	space    atomic.Int32
 	leeway   leeway
 	drawnTo  uint64
