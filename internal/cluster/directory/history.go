@@ -45,6 +45,11 @@ func (h *history) find(route *seampb.Route) *entry {
 	return &h.after(h.seqs[addressOf(route)] - 1)[0]
 }
 
+func (h *history) replace(e *entry, route *seampb.Route) {
+	delete(h.seqs, addressOf(e.route))
+	h.seqs[addressOf(route)], e.route = e.seq, route
+}
+
 func (h *history) remove(e *entry) {
 	delete(h.seqs, addressOf(e.route))
 	if e.route = nil; len(h.entries) > 2*h.len() {

@@ -17,6 +17,9 @@ func partOf(route *seampb.Route) uint32 {
 	return uint32(route.Range.Id * 0x9e3779b97f4a7c15 >> 50)
 }
 
+// A table that hides idle leaders goes by the descriptors alone, or it would differ from the others nearly everywhere.
+type partSums struct{ routes, descriptors uint64 }
+
 // sum adds a route to its part's sum, or takes it out again.
 func (t *Table) sum(e *entry) {
 	if t.sums == nil {
@@ -26,22 +29,27 @@ func (t *Table) sum(e *entry) {
 	for _, n := range [...]uint64{e.route.Range.Id, e.route.Range.Generation, e.route.Term, e.route.Leader} {
 		version = binary.LittleEndian.AppendUint64(version, n)
 	}
-	t.sums[e.part] ^= xxhash.Sum64(version)
+	t.sums[e.part].routes ^= xxhash.Sum64(version)
+	t.sums[e.part].descriptors ^= xxhash.Sum64(version[:16])
 }
 
 // folded returns the sums of so many parts. The caller holds mu.
 func (t *Table) folded(parts int) []uint64 {
 	if t.sums == nil {
-		t.sums = make([]uint64, mostParts)
+		t.sums = make([]partSums, mostParts)
 		for _, e := range t.learned.entries {
 			if e.route != nil {
 				t.sum(&e)
 			}
 		}
 	}
-	sums := make([]uint64, parts)
+	sums, hides := make([]uint64, parts), t.HidesIdleLeaders()
 	for part, sum := range t.sums {
-		sums[part%parts] ^= sum
+		if hides {
+			sums[part%parts] ^= sum.descriptors
+		} else {
+			sums[part%parts] ^= sum.routes
+		}
 	}
 	return sums
 }

@@ -21,13 +21,14 @@ import (
 type Table struct {
 	index  atomic.Pointer[keys.Map[*seampb.Route]] // replaced under mu
 	size   atomic.Int64
+	hides  atomic.Bool
 	common common
 
 	mu      sync.Mutex
 	learned history
 	seq     uint64
 	voters  voterSets
-	sums    []uint64      // by part, and nil until someone asks
+	sums    []partSums    // by part, and nil until someone asks
 	changed chan struct{} // nil until someone waits
 	cluster *string       // nil if routes of any cluster are taken
 }

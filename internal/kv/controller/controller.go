@@ -277,11 +277,12 @@ func (ctl *Controller) tell(store, rangeID uint64, c *wire.Control) {
 }
 
 // tellLeader sends a control message to another range's leader: to the store that
-// the route names if that answers, and otherwise to all. The caller repeats it
+// the route names if that answers and the route will be kept up to date, and otherwise to all. The caller repeats it
 // until it is answered.
 func (ctl *Controller) tellLeader(route *seampb.Route, c *wire.Control) {
 	stores := []uint64{route.Leader}
-	if route.Leader == 0 || ctl.env.Peers.Health(route.Leader) == peers.Silent {
+	unsure := ctl.env.Directory.HidesIdleLeaders() && route.Range.OnStore(ctl.env.Store) == nil
+	if unsure || route.Leader == 0 || ctl.env.Peers.Health(route.Leader) == peers.Silent {
 		stores = route.Range.Voters()
 	}
 	for _, store := range stores {

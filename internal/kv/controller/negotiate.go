@@ -222,7 +222,7 @@ func (ctl *Controller) takeMergeAnswer(answer *wire.MergeTerms) {
 	if right == nil || ctl.engagedTo() != right.Id {
 		return
 	}
-	ctl.env.Directory.Learn(answer.Route)
+	ctl.env.Directory.LearnOfIdle(answer.Route)
 	t.refusal = ""
 	switch {
 	case answer.Refusal != "" && answer.Passing:

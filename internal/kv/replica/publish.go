@@ -33,7 +33,11 @@ func (r *Replica) restrictHistory() {
 // announce brings the store's directory and counts up to date with a view.
 func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
 	r.requests.CountMemory()
-	if v.State.HasData() && rerouted {
+	switch {
+	case !v.State.HasData() || !rerouted:
+	case r.idle(v):
+		r.env.Directory.LearnOfIdle(v.Route())
+	default:
 		r.env.Directory.Learn(v.Route())
 	}
 	r.counted.update(r.env, v)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -19,6 +20,8 @@ const (
 	// Slower upkeep is done once in this many heartbeats.
 	checkpointTicks = 5
 	maintainTicks   = 10
+	// A directory of more routes than vastDirectory hides the leaders of idle ranges. The status of 0.4 relies on them.
+	vastDirectory = 10_000
 )
 
 // control is the loop for what belongs to no range: heartbeats, snapshot
@@ -104,6 +107,7 @@ func (c *control) tick() {
 	s.env.WatchFellows()
 	s.env.NoteRanges(s.env.Directory.Len())
 	s.env.NoteReplicas(s.index.len())
+	s.env.Directory.HideIdleLeaders(s.env.Directory.Len()+s.env.FeignedReplicas > vastDirectory && s.env.Versions.MayWrite(version.Five))
 	s.env.Peers.SetSpanDeletesFull(s.env.SpanDeletesFull(s.env.Settings().NodeMemory))
 	heartbeats, changes := s.env.Peers.Tick(c.health())
 	own, _ := s.env.Cluster().Store(s.env.Store)

@@ -28,12 +28,21 @@ var nodeStates = map[placement.Status]seampb.NodeStatus_State{
 // judge describes the cluster as a view of its stores and the directory have it.
 func (s *Server) judge(view *membership.View) *seampb.StatusResponse {
 	nodes := make([]*health.Node, len(view.Members))
+	hidden := s.cfg.Directory.HidesIdleLeaders()
 	for i, m := range view.Members {
 		nodes[i] = describe(m)
+		if hidden && m.Status != placement.Live && !m.Unusable {
+			nodes[i].Troubles = nil // nothing would show that its idle ranges have gone on without it
+		}
 	}
 	s.judgment.counting.Lock()
 	status := s.census().Judge(nodes, view.Cluster)
 	s.judgment.counting.Unlock()
+	for i, m := range view.Members {
+		if hidden && m.Status == placement.Live {
+			nodes[i].Leaders = m.Facts.GetUsage().GetLeaders()
+		}
+	}
 	if why := s.refusal(view); why != "" {
 		status.Unavailable = max(status.Unavailable, status.Ranges)
 		status.Findings = slices.Insert(status.Findings, 0, &seampb.Finding{Effect: seampb.Finding_UNAVAILABLE, Reason: why, Count: status.Ranges})

@@ -372,9 +372,13 @@ func (s *Server) Routes(ctx context.Context, req *seampb.RoutesRequest) (*seampb
 			resp.Addresses = append(resp.Addresses, m.Address())
 		}
 	}
-	for _, route := range resp.Routes {
+	for i, route := range resp.Routes {
 		for _, replica := range route.Range.Members {
 			name(replica.Store)
+		}
+		// An idle range goes on naming a lost leader, which a new client would have to find out about.
+		if leader, known := view.Member(route.Leader); known && leader.Status != placement.Live {
+			resp.Routes[i] = &seampb.Route{Range: route.Range, Term: route.Term}
 		}
 	}
 	if req.HighWater != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/cluster/placement"
 	"github.com/seamkv/seam/internal/kv/store"
 	"github.com/seamkv/seam/internal/kv/storeenv"
@@ -129,6 +130,9 @@ func (c *Cluster) neighbor(nodes []*Node, i int) *Node {
 	}
 	return nodes[(i+1<<c.rnd.IntN(bits.Len(uint(len(nodes)))))%len(nodes)]
 }
+
+// Route returns what the node's directory has for a key.
+func (n *Node) Route(key []byte) *seampb.Route { return n.process.directory.Lookup(key) }
 
 // Hush keeps gossip about one range from the node. With 0 it hears of all again.
 func (n *Node) Hush(rangeID uint64) {
