@@ -40,12 +40,6 @@ func (r *Replica) readsPlainly(v *lifecycle.View, since int64) bool {
 	return v.GCThreshold <= since && v.Recall.Doubt == 0 && v.Recall.Suspect == 0 && !v.Contested && v.Roll.Open && v.Halted == "" && !r.env.Inherited.Overlaps(v.Span)
 }
 
-// idle reports whether it can be of no consequence for a while who leads the range. The first range serves the whole cluster.
-func (r *Replica) idle(v *lifecycle.View) bool {
-	plain := v.State == lifecycle.Live && v.Roll.Open && v.Locks == nil && !v.Contested && v.Halted == "" && !v.Recall.InDoubt()
-	return plain && len(v.Span.Start) > 0 && v.RangeState.Steady() && r.meter.Unused(r.host.Now())
-}
-
 // rollOf sums up a state. It is zero unless the store is a voter, and the voters are not changing.
 func rollOf(state rangestate.State, store uint64) (roll lifecycle.Roll) {
 	if !state.Initialized() {

@@ -43,6 +43,12 @@ func (r *Replica) announce(v *lifecycle.View, rerouted bool) {
 	r.counted.update(r.env, v)
 }
 
+// idle reports whether it can be of no consequence for a while who leads the range. The first range serves the whole cluster.
+func (r *Replica) idle(v *lifecycle.View) bool {
+	plain := v.State == lifecycle.Live && v.Roll.Open && v.Locks == nil && !v.Contested && v.Halted == "" && !v.Recall.InDoubt()
+	return plain && len(v.Span.Start) > 0 && v.RangeState.Steady() && r.meter.Unused(r.host.Now())
+}
+
 // publishApplied is publish after applying entries. Plain writes only advance the view that there is.
 func (r *Replica) publishApplied(v *lifecycle.View) {
 	d := &r.machine.Data
