@@ -64,7 +64,7 @@ func TestSettledReadShowsNoLaterWrite(t *testing.T) {
 	if do(t, s, "run 5ms"); read.Response != nil {
 		t.Fatalf("it has not waited: %v", read.Response)
 	}
-	do(t, s, "release slow b c", "wait w")
+	do(t, s, "stall worker A loop1", "release slow b c", "run 100ms", "release worker", "wait w")
 	expectItems(t, read, "a=1 p=1 ")
 }
 
