@@ -325,3 +325,35 @@ func TestReadsThatShareARoundAreChargedToTheirOwnCallers(t *testing.T) {
 		reads.Wait()
 	})
 }
+
+// The second range gives no timestamp for ten seconds, as if it waited for a lock. It has the latest write.
+func TestSnapshotThatARangeKeepsWaitingTakesItsTimestampFromTheMarks(t *testing.T) {
+	for name, voters := range map[string][][]uint64{"with a majority's marks": {{1, 2, 3}}, "without": {{1, 6, 7}}} {
+		synctest.Test(t, func(t *testing.T) {
+			f, c := withMarks(t, [5]int64{}, [5][][]uint64{voters, voters, voters, voters, voters})
+			var written int64
+			f.locked(func() {
+				f.split("m")
+				f.put("a", []byte("v"))
+				written = f.put("z", []byte("v"))
+				for _, n := range f.nodes {
+					n.highWater().Mark = written
+				}
+			})
+			if _, _, err := c.Count(testContext(t), nil, nil, At(written-1)); err != nil { // for its routes
+				t.Fatal(err)
+			}
+			unlocked := time.Now().Add(10 * time.Second)
+			f.play(func(_ *fakeNode, req *seampb.Request) *seampb.Response {
+				if req.Read.GetSnapshot() && string(req.Key()) == "m" && time.Now().Before(unlocked) {
+					return failure(seampb.Error_UNAVAILABLE)
+				}
+				return nil
+			})
+			count, at, err := c.Count(briefly(t, time.Minute), nil, nil, Snapshot())
+			if waited := !time.Now().Before(unlocked); err != nil || count != 3 || at < written || waited != (name == "without") {
+				t.Errorf("%s, it counted %d at %d, after a write at %d; it waited: %v; %v", name, count, at, written, waited, err)
+			}
+		})
+	}
+}

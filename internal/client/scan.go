@@ -148,8 +148,9 @@ func itemsOf(parts ...[]*seampb.Item) (items []Item) {
 func (c *Client) newScan(ctx context.Context, kind *callKind, start, end []byte, options []ReadOption) (*scan.Scan, readOptions, error) {
 	span, err := spanOf(start, end)
 	o := readOptionsOf(options)
+	via := scanner{c: c, ctx: sharingTimeout(ctx), target: o.target, covering: o.covering, coveredAt: o.coveredAt}
 	s := &scan.Scan{
-		Cluster: scanner{c: c, ctx: sharingTimeout(ctx), target: o.target, covering: o.covering, coveredAt: o.coveredAt}, Span: span, Shape: seampb.Read_SCAN, Reverse: o.reverse,
+		Cluster: via, OrCovering: via.orCovering, Span: span, Shape: seampb.Read_SCAN, Reverse: o.reverse,
 		Mode: o.mode, Timestamp: o.timestamp, Confirmed: o.confirmed, Snapshot: o.snapshot, Fresh: o.covering || o.forPaging, Optimistic: true,
 	}
 	// Items are not worth fetching from another zone to save an entry.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/hedge"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/client/scan"
 )
@@ -70,6 +71,35 @@ func (s scanner) Walk(plan scan.Walk) error {
 		return s.newRead(ctx, read).wait()
 	}
 	return w.run(s.ctx, plan.Span)
+}
+
+// coverAfter is how long a snapshot waits for its ranges alone.
+const coverAfter = 100 * time.Millisecond
+
+// orCovering is a [scan.Scan.OrCovering]. A visit waits for each range's locks, and the reads then wait for those that were
+// taken meanwhile. The stores' marks wait for no lock and for no one range, so the reads can begin sooner, and wait only once.
+func (s scanner) orCovering(span keys.Span, visit func(scan.Cluster) (scan.Found, error)) (scan.Found, error) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	var visitErr error
+	found, failures := hedge.First(ctx, 2, coverAfter, func(ctx context.Context, i int) (found scan.Found, _ error) {
+		via := s
+		via.ctx = ctx
+		if i == 0 {
+			found, visitErr = visit(via)
+			if visitErr != nil {
+				cancel()
+			}
+			return found, visitErr
+		}
+		via.covering, via.passesHolds = true, true
+		resp, err := via.newRead(ctx, &seampb.Read{Key: span.Start, End: span.End, Shape: seampb.Read_BOUNDS, Fresh: true}).wait()
+		return scan.Found{Timestamp: resp.GetTimestamp()}, err
+	})
+	if failures != nil {
+		return found, visitErr
+	}
+	return found, nil
 }
 
 func (s scanner) Routes(span keys.Span, limit int) []*seampb.Route {

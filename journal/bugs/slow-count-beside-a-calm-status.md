@@ -1,6 +1,6 @@
 # On crowded cores a count of every range outlasts 2 s, while status sees nothing wrong
 
-Half fixed. It costs time, and no answer was wrong. It is [the failure seen before](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes), now reproduced and traced.
+Twice made faster, though it must still wait for locks once. It costs time, and no answer was wrong. It is [the failure seen before](bug-tests-on-a-crowded-machine.md#time-that-the-host-takes), now reproduced and traced.
 
 ## How it showed
 
@@ -54,3 +54,22 @@ The old and the new build played the test side by side, under the race detector,
 | after | 56 | 0.68 s | 2 | passed |
 
 That is one run each. The wait for locks remains, since their transactions may have committed. Status still counts no such wait.
+
+## The second fix
+
+A trace of each request showed where the rest went. In the probes that ran out of time, the first pass mostly took 1 to 1.6 s, in the ranges of accounts, balances and receipts. The second then waited for the locks that had been taken meanwhile.
+
+The first pass waits only to learn how late those transactions have committed. The stores' high-water marks bound that too, with no wait for any lock.
+So a snapshot whose ranges have not all answered in 100 ms also asks for [a covering timestamp](../../docs/architecture.md#a-timestamp-for-the-whole-keyspace), and takes whichever comes first. If some range elsewhere has no majority, only the first way can succeed, as before.
+
+One run of the test made both kinds of count at the same moments, under the race detector, on 16 cores with a load of about 200.
+
+| | probes | median | out of time |
+| --- | --- | --- | --- |
+| the ranges alone | 47 | 1.44 s | 19 |
+| or the marks | 47 | 1.02 s | 4 |
+
+**The cost** is a round of marks, which callers share, and an entry in the span's first range, for each snapshot that is slow.
+**The test** is `TestSnapshotThatARangeKeepsWaitingTakesItsTimestampFromTheMarks`, and the mutant is `snapshot-by-one-range`. The simulator's callers have no marks, so only the storms on real nodes judge this under faults.
+
+**What is left.** The reads must wait for the locks beneath their timestamp, so a count is as slow as the slowest transaction in its span. Status counts no such wait.

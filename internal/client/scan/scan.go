@@ -43,6 +43,8 @@ type Scan struct {
 	// Snapshot makes a current scan settle for a timestamp that is no earlier than
 	// any write that was acknowledged before it began.
 	Snapshot bool
+	// OrCovering may be nil. It returns what the visit of a snapshot's ranges finds, or else a fresh timestamp that covers all the cluster's writes.
+	OrCovering func(span keys.Span, visit func(Cluster) (Found, error)) (Found, error)
 	// Fresh says that the caller will go on reading at a current scan's timestamp: see [seampb.Read.Fresh].
 	Fresh bool
 	// Optimistic has a current scan find its timestamp with [Instant].
@@ -187,19 +189,34 @@ func (s *Scan) pick(part keys.Span) (int64, error) {
 		}
 		return Fix(s.Cluster, s.Fresh, part)
 	}
-	timestamp, quiet, err := latestOf(s.Cluster, part, s.Mode, s.Fresh)
-	s.manyQuiet = quiet >= manyEntries
-	return timestamp, err
+	visit := func(c Cluster) (Found, error) { return latestOf(c, part, s.Mode, s.Fresh) }
+	var found Found
+	var err error
+	if s.Mode == seampb.Read_CURRENT && s.OrCovering != nil {
+		found, err = s.OrCovering(part, visit)
+	} else {
+		found, err = visit(s.Cluster)
+	}
+	s.manyQuiet = found.quiet >= manyEntries
+	return found.Timestamp, err
+}
+
+// Found is a snapshot's timestamp.
+type Found struct {
+	Timestamp int64
+	// quiet counts the ranges that were visited for it, and are not busy.
+	quiet int
 }
 
 // Latest returns a timestamp no earlier than any that a span's ranges have written at, by current or recent reads. fresh is as in a [Scan].
 func Latest(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (int64, error) {
-	latest, _, err := latestOf(c, span, mode, fresh)
-	return latest, err
+	found, err := latestOf(c, span, mode, fresh)
+	return found.Timestamp, err
 }
 
-// latestOf also counts the ranges that it has visited, and that are not busy.
-func latestOf(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (latest int64, quiet int, _ error) {
+func latestOf(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (Found, error) {
+	var latest int64
+	var quiet int
 	rest, lately := []keys.Span{span}, c.Now()-int64(busyFor)
 	if mode == seampb.Read_CURRENT {
 		var still stills
@@ -222,7 +239,7 @@ func latestOf(c Cluster, span keys.Span, mode seampb.Read_Mode, fresh bool) (lat
 		return true
 	}
 	err := walkAll(c, w, rest)
-	return latest, quiet, err
+	return Found{latest, quiet}, err
 }
 
 func (s *Scan) restart(timestamp int64) {
