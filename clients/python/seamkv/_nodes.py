@@ -236,6 +236,8 @@ class Nodes:
             raise invalid('a client was used before this process was forked, so none can work here: fork first, or use "spawn"')
         if self._loop is not None and self._loop.is_running():
             raise invalid("an AsyncClient belongs to one event loop at a time: give each its own, or share a Client")
+        # gRPC reads this as it starts. Its handlers for a fork are of no use from here on, and can hang the parent.
+        os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
         Nodes._pid, self._loop = os.getpid(), loop
 
     def heed_revocations(self) -> None:

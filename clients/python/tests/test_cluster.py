@@ -359,7 +359,8 @@ child and os.wait()"""
     def test_every_client_is_refused_in_a_child_whose_parent_has_used_one(self) -> None:
         program = """
 import os, seamkv, connect
-connect.connect(seamkv.Client).now()
+used = connect.connect(seamkv.Client)
+used.now()
 if not os.fork():
     try:
         connect.connect(seamkv.Client).now()
