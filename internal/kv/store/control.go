@@ -128,6 +128,7 @@ func (c *control) tick() {
 	c.receiver.Tick()
 	s.syncer.relieveLog()
 	c.compareInherited()
+	c.hurryJobs()
 	if c.ticks++; c.ticks%checkpointTicks == 0 {
 		s.syncer.syncEngine(true)
 	}
