@@ -354,9 +354,9 @@ func (b *Batch) survey(lower, upper []byte) (s survey, err error) {
 	var inPlaces int64
 	for ok := it.First(); ok && len(s.stored) <= maxPointClear; ok = it.Next() {
 		s.stored = append(s.stored, bytes.Clone(it.Key()))
-		value, inPlace := it.sizes()
+		value, inPlace, apart := it.sizes(b.e.opts.ApartFrom)
 		inPlaces += int64(inPlace)
-		if s.size += int64(len(it.Key()) + inPlace); it.mayBeApart(value, b.e.opts.ApartFrom) {
+		if s.size += int64(len(it.Key()) + inPlace); apart {
 			s.values += int64(value)
 		}
 	}

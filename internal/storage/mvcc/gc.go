@@ -67,8 +67,7 @@ func (g *Garbage) Len() int { return len(g.changes.List) }
 
 // weigh notes where the value is that an iterator is on, and returns its size.
 func (g *Garbage) weigh(it *iterator) (size int) {
-	size, g.inPlace = it.sizes()
-	g.apart = it.mayBeApart(size, g.apartFrom)
+	size, g.inPlace, g.apart = it.sizes(g.apartFrom)
 	return size
 }
 

@@ -152,27 +152,18 @@ func (it *iterator) inPlace() ([]byte, error) {
 	return it.tables.ValueAndErr()
 }
 
-// sizes returns that of the value, and that of what the tables have for it. It reads no value file, and leaves its error to Error.
-func (it *iterator) sizes() (whole, inPlace int) {
+// sizes returns that of the value, and that of what the tables have for it. The value is apart if it is in a value file,
+// or is in a buffer and large enough for one. It reads no value file, and leaves its error to Error.
+func (it *iterator) sizes(apartFrom int) (whole, inPlace int, apart bool) {
 	value, _ := it.inPlace()
 	if p, ok := pointerIn(it.key, value); ok {
-		return int(p.Size), len(value)
+		return int(p.Size), len(value), true
 	}
-	return len(value), len(value)
-}
-
-// mayBeApart reports whether its value, of that size, is in a value file, or is in a buffer and large enough for one.
-func (it *iterator) mayBeApart(size, apartFrom int) bool {
-	if it.layer < len(it.layers) {
-		return size >= apartFrom
-	}
-	value, _ := it.inPlace()
-	_, ok := pointerIn(it.key, value)
-	return ok
+	return len(value), len(value), it.layer < len(it.layers) && len(value) >= apartFrom
 }
 
 func (it *iterator) size() int {
-	whole, _ := it.sizes()
+	whole, _, _ := it.sizes(0)
 	return whole
 }
 
