@@ -34,7 +34,7 @@ import (
 type urge byte
 
 const (
-	// The store is busy, its disk has room for as much again, and little of what is dead was deleted by its owner.
+	// The store is busy, its disk has room for the dead values many times over, and few of them were deleted by their owner.
 	leastUrge urge = iota
 	usualUrge
 	// It is quiet, and its owner has deleted data, and so expects the room.
@@ -54,6 +54,8 @@ var urges = [...]struct{ tallyAt, emptiedAt int64 }{
 const (
 	// One part in tallyInRoom of the disk's free space is enough too, if that much would be for deletedUrge.
 	tallyInRoom = 8
+	// leastUrge needs deadInRoom times as much free space as is dead.
+	deadInRoom = 4
 	// A file is small below one part in smallShare of the usual size. Those are joined once there are fewSmall.
 	smallShare, fewSmall = 8, 16
 	// Each flush scatters its values over the keys, so a span's come to lie in ever more files. A file is thin if it has
@@ -161,22 +163,32 @@ func (g *gathering) runIfDue(ctx context.Context, written int64) error {
 		u = pressedUrge
 	case quiet && removed >= all/urges[deletedUrge].tallyAt:
 		u = deletedUrge
-	case !quiet && removed < all/urges[usualUrge].tallyAt && room > all:
+	case !quiet && removed < all/urges[usualUrge].tallyAt && room/deadInRoom > g.dead.Load():
 		u = leastUrge
 	}
 	g.written = written
-	dead, files := g.dead.Load()-g.chosenDead(), int64(g.e.values.Count())
-	if uint32(u) <= g.tallied.Load() {
-		dead -= g.spared.Load()
-	}
+	files := int64(g.e.values.Count())
 	enough := max(min(all/urges[u].tallyAt, max(room/tallyInRoom, all/urges[deletedUrge].tallyAt)), g.e.opts.MemTableBytes/256)
 	cluttered := len(g.chosen) == 0 && files >= g.files.Load()+max(manyFiles, files/8, tables/g.e.opts.valueFileBytes())
-	if min(dead, g.e.values.Bytes()) >= enough || cluttered {
+	if g.untallied(u) >= enough || cluttered {
 		if err := g.choose(ctx, u); err != nil {
 			return err
 		}
 	}
+	if u == leastUrge && g.untallied(u) < enough/2 { // the log's syncs would wait behind a burst of copying or deleting
+		_, err := g.emptyNext(ctx, new(buffer.Changes), 2*g.e.opts.valueFileBytes())
+		return err
+	}
 	return g.emptyChosen(ctx)
+}
+
+// untallied is the dead bytes that a tally with some urge might free, and that the last has not chosen.
+func (g *gathering) untallied(u urge) int64 {
+	dead := g.dead.Load() - g.chosenDead()
+	if uint32(u) <= g.tallied.Load() {
+		dead -= g.spared.Load()
+	}
+	return min(dead, g.e.values.Bytes())
 }
 
 // Gather frees the room of dead values now, as Reclaim does on a disk that is nearly full.
@@ -249,22 +261,38 @@ func (g *gathering) chosenDead() (dead int64) {
 }
 
 // emptyChosen goes on for as long as it takes nothing that compactions need. The next Reclaim does the rest.
-func (g *gathering) emptyChosen(ctx context.Context) error {
+func (g *gathering) emptyChosen(ctx context.Context) (err error) {
 	var moves buffer.Changes
-	for len(g.chosen) > 0 && (g.chosen[0].live == 0 || g.mayCopy()) {
-		if g.round = g.roomFor(g.chosen, g.round); g.round == 0 {
-			g.e.space.ballast.needed.Store(true)
-			return nil
-		}
-		if err := g.emptyPiece(ctx, &moves); err != nil {
-			if g.round = 0; pebble.IsCorruptionError(err) {
-				g.spared.Add(g.chosenDead())
-				g.chosen = nil
-			}
-			return err
+	for more := true; more; {
+		more, err = g.emptyNext(ctx, &moves, math.MaxInt64)
+	}
+	return err
+}
+
+// emptyNext moves one piece, or drops about so many bytes of files that are wholly dead. It reports whether it could.
+func (g *gathering) emptyNext(ctx context.Context, scratch *buffer.Changes, dropBytes int64) (bool, error) {
+	if len(g.chosen) == 0 || g.chosen[0].live > 0 && !g.mayCopy() {
+		return false, nil
+	}
+	files := g.chosen
+	for i := 0; i < len(files) && files[i].live == 0; i++ {
+		if dropBytes -= files[i].Size; dropBytes <= 0 {
+			files = files[:i+1]
 		}
 	}
-	return nil
+	if g.round = g.roomFor(files, g.round); g.round == 0 {
+		g.e.space.ballast.needed.Store(true)
+		return false, nil
+	}
+	err := g.emptyPiece(ctx, scratch)
+	if err != nil {
+		g.round = 0
+	}
+	if pebble.IsCorruptionError(err) {
+		g.spared.Add(g.chosenDead())
+		g.chosen = nil
+	}
+	return err == nil, err
 }
 
 // mayCopy is false while level 0 is deep, or the disk would fill with files that only wait for their readers.

@@ -68,7 +68,7 @@ func (e *Engine) NewImport(span keys.Span, path string) *Import {
 	i := &Import{e: e, span: cloneSpan(span), path: strings.TrimSuffix(path, ".sst"), blockBytes: e.tuning.Levels[0].BlockSize}
 	i.lower, i.upper = storedSpan(span)
 	i.values = e.values.NewWriterIn(e.disk.PathDir(path))
-	i.apart = e.separatorOf(i.values, i.values)
+	i.apart = e.separatorOf(i.values, i.values, i.values)
 	return i
 }
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	pressedWorthCompacting = 1024
 	// deletedWaits is how many calls of Reclaim it may wait for writes to pause.
 	deletedWaits = 10
+	// Old versions wait for that until they have been one part in bloatedAt of the engine for bloatedWaits calls.
+	bloatedAt, bloatedWaits = 4, 15
 )
 
 // removal is a span of stored keys, and how much was deleted from it.
@@ -103,9 +107,8 @@ func (rs *removals) take(enough, written, quiet int64, waits int) (_ []removal, 
 // Reclaim compacts the spans from which much was deleted, and prepares memory. It blocks
 // while it works, and returns at once if there is nothing to do. Call it every few seconds.
 //
-// It compacts old versions away only while few writes are coming. Otherwise Pebble gets
-// there by itself, and at less cost, since a compaction by hand first forces a flush. But
-// nothing is written where data was deleted, so Pebble might never get there.
+// A busy store leaves old versions to Pebble for as long as that keeps them few, since a compaction by hand
+// first forces a flush. But nothing is written where data was deleted, so Pebble might never get there.
 func (e *Engine) Reclaim(ctx context.Context) error {
 	e.space.spendBallast()
 	e.prepareMemory()
@@ -138,7 +141,20 @@ func (s *space) reclaim(ctx context.Context, written int64) error {
 		}
 		return s.compact(ctx, rs, taken, share)
 	}
-	return errors.Join(compact(&s.deleted, deletedWorthCompacting, deletedWaits), compact(&s.removed, worthCompacting, math.MaxInt))
+	removedWaits := math.MaxInt
+	if s.staysBloated(m) {
+		removedWaits = 0
+	}
+	return errors.Join(compact(&s.deleted, deletedWorthCompacting, deletedWaits), compact(&s.removed, worthCompacting, removedWaits))
+}
+
+// staysBloated goes by the deletions that are in the tables now, since the removals do not show what Pebble has compacted.
+func (s *space) staysBloated(m *pebble.Metrics) bool {
+	if all, _ := s.weighTables(); int64(m.Table.Garbage.PointDeletionsBytesEstimate) < all/bloatedAt {
+		s.bloatedFor.Store(0)
+		return false
+	}
+	return s.bloatedFor.Add(1)%bloatedWaits == 0
 }
 
 // reweigh lowers each removal to what its span still has on the disk, and returns their sum. Pebble drops

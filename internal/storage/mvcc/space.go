@@ -45,6 +45,8 @@ type space struct {
 
 	// removed has the old versions that were collected, and deleted has the data that users deleted.
 	removed, deleted removals
+	// bloatedFor counts the calls of Reclaim in a row that found much of the tables deleted.
+	bloatedFor atomic.Int64
 	// recalled is set once the removals of earlier runs have been added.
 	recalled atomic.Bool
 	// openedAt is Pebble's sequence number at which this run began.

@@ -47,10 +47,11 @@ func isVersion(stored []byte) bool {
 
 // A separator chooses the versions of a flush or an import that go to value files, and writes those.
 type separator struct {
-	// A version that a later one has replaced will be collected soon, and then its whole file is garbage.
-	newest, replaced *valuefile.Writer
-	from             int
-	pointer          []byte
+	// Versions that will die together share a file. One that a later one has replaced will be collected soon, and then its
+	// whole file is garbage. A key that was updated may well be again, and one that was inserted may never be.
+	inserted, updated, replaced *valuefile.Writer
+	from                        int
+	pointer                     []byte
 
 	// Small values are compressed only in a table's blocks. So they stay there while samples of them shrink well.
 	shrinks            bool
@@ -63,14 +64,14 @@ const sampleBytes, sampleGap = 4 << 10, 256 << 10
 
 // newSeparator returns nil if all values must stay in the tables.
 func (e *Engine) newSeparator() *separator {
-	return e.separatorOf(e.values.NewWriter(), e.values.NewWriter())
+	return e.separatorOf(e.values.NewWriter(), e.values.NewWriter(), e.values.NewWriter())
 }
 
-func (e *Engine) separatorOf(newest, replaced *valuefile.Writer) *separator {
+func (e *Engine) separatorOf(inserted, updated, replaced *valuefile.Writer) *separator {
 	if e.opts.ValuesInTables() {
 		return nil
 	}
-	return &separator{newest: newest, replaced: replaced, from: e.opts.ApartFrom}
+	return &separator{inserted: inserted, updated: updated, replaced: replaced, from: e.opts.ApartFrom}
 }
 
 // place returns what the table is to have for an entry that is set. previous is the last key that it was given.
@@ -82,9 +83,11 @@ func (s *separator) place(stored, value, previous []byte) ([]byte, error) {
 	if err != nil || len(value) < valuefile.CompressedFrom && s.sampleShrinks(value) {
 		return value, nil
 	}
-	w := s.newest
+	w := s.inserted
 	if sameOwner(stored, previous) {
 		w = s.replaced
+	} else if v.Count > 1 {
+		w = s.updated
 	}
 	p, err := w.Add(stored, value, byte(len(value)-len(v.Value)))
 	s.pointer = p.Append(s.pointer[:0])
@@ -101,18 +104,24 @@ func (s *separator) sampleShrinks(value []byte) bool {
 	return s.shrinks
 }
 
-func (s *separator) finish() ([]valuefile.Info, error) {
+func (s *separator) writers() []*valuefile.Writer {
 	if s == nil {
-		return nil, nil
+		return nil
 	}
-	newest, err := s.newest.Finish()
-	replaced, other := s.replaced.Finish()
-	return append(newest[:len(newest):len(newest)], replaced...), errors.Join(err, other)
+	return []*valuefile.Writer{s.inserted, s.updated, s.replaced}
+}
+
+func (s *separator) finish() (all []valuefile.Info, err error) {
+	for _, w := range s.writers() {
+		files, failure := w.Finish()
+		all, err = append(all, files...), errors.Join(err, failure)
+	}
+	return all, err
 }
 
 func (s *separator) discard() {
-	if s != nil {
-		_, _ = s.newest.Discard(), s.replaced.Discard() // they cost only room
+	for _, w := range s.writers() {
+		_ = w.Discard() // they cost only room
 	}
 }
 

@@ -120,8 +120,10 @@ func TestGatheringFreesDeadValuesAndChangesNothing(t *testing.T) {
 	putNoise(t, e, 2000, 3, 3, 1000) // so that pieces end within files
 	collect(t, e, everything, Tombstones{}, GCOptions{Closed: 3, GCThreshold: 3})
 	before, want := e.Metrics().ValueBytes, must(digestOf(e))
-	check(t, e.Reclaim(t.Context()))
-	equal(t, must(digestOf(e)), want)
+	for range 2 { // the first call finds the store busy, and moves one piece
+		check(t, e.Reclaim(t.Context()))
+		equal(t, must(digestOf(e)), want)
+	}
 	if after := e.Metrics().ValueBytes; after > before*7/10 || len(valueFiles(disk)) != len(e.values.InUse()) {
 		t.Errorf("the values went from %d bytes to %d, in %v", before, after, valueFiles(disk))
 	}
