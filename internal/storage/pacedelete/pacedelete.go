@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// stepBytes are freed at a time, with a rest between.
-	stepBytes = 1 << 20
-	rest      = 2 * time.Millisecond
+	// stepBytes are freed at a time. The rest between is such that all that waits would take horizon, so a
+	// compaction's inputs go evenly, and not in a burst that queues up the syncs.
+	stepBytes            = 1 << 20
+	horizon, longestRest = time.Second, 30 * time.Millisecond
 	// closeTimeout is how long the file's last reader is given to close it.
 	closeTimeout = 3 * time.Second
 	// maxBacklog is the most space that may be waiting. Beyond it, or with the
@@ -104,6 +105,12 @@ func (fs *FS) shrink(d doomed) {
 		time.Sleep(closeTimeout / 100)
 	}
 	for size := d.size - stepBytes; size > 0 && fs.hasRoom(d.Name()) && d.Truncate(size) == nil && d.Sync() == nil; size -= stepBytes {
-		time.Sleep(rest)
+		time.Sleep(fs.rest())
 	}
+}
+
+func (fs *FS) rest() time.Duration {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return min(horizon/time.Duration(fs.backlog/stepBytes+1), longestRest)
 }

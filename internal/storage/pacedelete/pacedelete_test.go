@@ -106,3 +106,11 @@ func TestQueuedFileGoesAtOnceWhenItsRoomIsNeeded(t *testing.T) {
 		t.Errorf("it was freed in steps: %v", err)
 	}
 }
+
+func TestRestsShortenAsTheBacklogGrows(t *testing.T) {
+	for backlog, want := range map[int64]time.Duration{0: longestRest, maxBacklog / 8: 8 * time.Millisecond, maxBacklog: time.Millisecond} {
+		if got := (&FS{backlog: backlog}).rest(); got.Round(time.Millisecond) != want {
+			t.Errorf("with %d bytes waiting it rests for %v, want %v", backlog, got, want)
+		}
+	}
+}
