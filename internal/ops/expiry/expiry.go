@@ -7,14 +7,11 @@ package expiry
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/client"
@@ -24,9 +21,9 @@ import (
 const (
 	// A span is swept ten times in the life of a key, within these bounds. After a failure it is tried again within retryAfter.
 	leastPeriod, mostPeriod, retryAfter = time.Second, time.Hour, 5 * time.Second
-	// A scan takes pageKeys, and a transaction deletes up to batchKeys and batchBytes of them.
-	pageKeys, batchKeys, batchBytes = 4096, 512, 128 << 10
-	stepTimeout                     = 5 * time.Second
+	// A pass goes easy for half of its period, and leastEase.
+	leastEase   = time.Second
+	stepTimeout = 5 * time.Second
 )
 
 // Config is what a Sweeper needs of its node.
@@ -57,107 +54,59 @@ type errand struct {
 	after      time.Duration
 }
 
-type progress struct {
-	due     time.Time
-	failing bool
-}
-
-// Run sweeps until ctx ends. KeepMarks must run beside it.
+// Run sweeps until ctx ends, each policy by itself. KeepMarks must run beside it.
 func (s *Sweeper) Run(ctx context.Context) {
-	var known map[errand]progress
+	var sweeps sync.WaitGroup
+	defer sweeps.Wait()
+	running := map[errand]context.CancelFunc{}
 	for sleep.About(ctx, leastPeriod/2) {
 		c, _ := s.View()
 		if c == nil {
 			continue
 		}
-		next := map[errand]progress{}
+		ended := running
+		running = map[errand]context.CancelFunc{}
 		for _, p := range c.Policies {
-			if e := (errand{string(p.Start), string(p.End), time.Duration(p.ExpireAfter)}); e.after > 0 {
-				if next[e] = known[e]; !time.Now().Before(next[e].due) {
-					next[e] = s.sweepPolicy(ctx, p, known[e])
-				}
+			e := errand{string(p.Start), string(p.End), time.Duration(p.ExpireAfter)}
+			if stop, ok := ended[e]; ok {
+				running[e] = stop
+				delete(ended, e)
+			} else if e.after > 0 {
+				ctx, stop := context.WithCancel(ctx)
+				running[e] = stop
+				sweeps.Go(func() { s.keepSweeping(ctx, p.Span(), min(max(e.after/10, leastPeriod), mostPeriod)) })
 			}
 		}
-		known = next
-	}
-}
-
-func (s *Sweeper) sweepPolicy(ctx context.Context, p *seampb.Policy, last progress) progress {
-	period, began := min(max(time.Duration(p.ExpireAfter)/10, leastPeriod), mostPeriod), time.Now()
-	var failure error
-	for _, span := range s.Led(p.Span()) {
-		if err := s.sweep(ctx, span); err != nil {
-			failure = err
+		for _, stop := range ended {
+			stop()
 		}
 	}
-	if failure == nil {
-		return progress{due: began.Add(period)}
-	} else if !last.failing && ctx.Err() == nil {
-		s.Logger.Info("some keys will expire late", "span", p.Span().String(), "err", failure)
-	}
-	return progress{time.Now().Add(min(period, retryAfter)), true}
 }
 
-var errStale = errors.New("the node is unsure of the policies, or of the time")
-
-// sweep rests for as long as it works.
-func (s *Sweeper) sweep(ctx context.Context, span keys.Span) error {
-	for {
+// keepSweeping begins a pass in each period. One that follows a pass which has overrun is late from its start.
+func (s *Sweeper) keepSweeping(ctx context.Context, span keys.Span, period time.Duration) {
+	for ease, failing := period/2+leastEase, false; ; {
+		for c, _ := s.View(); c == nil; c, _ = s.View() {
+			if !sleep.About(ctx, leastPeriod/2) {
+				return
+			}
+		}
 		began := time.Now()
-		step, cancel := context.WithTimeout(ctx, stepTimeout)
-		page, err := s.Client.Scan(step, span.Start, span.End, client.Snapshot(), client.KeysOnly(), client.Limit(pageKeys))
-		cancel()
-		for items := page.Items; err == nil && len(items) > 0; {
-			items, err = s.expire(ctx, items)
+		err := s.newPass(began.Add(ease)).run(ctx, span)
+		took := time.Since(began)
+		wait := period - took
+		if err != nil {
+			wait = min(period, retryAfter)
 		}
-		if span.Start = page.Next; err != nil || !page.More {
-			return err
-		} else if !sleep.For(ctx, time.Since(began)) {
-			return ctx.Err()
+		if err != nil && !failing && ctx.Err() == nil {
+			s.Logger.Info("some keys will expire late", "span", span.String(), "err", err)
+		}
+		ease, failing = period/2+leastEase, err != nil
+		if took > period+leastEase {
+			ease = 0
+		}
+		if !sleep.About(ctx, wait) || ctx.Err() != nil {
+			return
 		}
 	}
-}
-
-// expire deletes the first of some items that are due, and returns those that it has yet to see to.
-func (s *Sweeper) expire(ctx context.Context, items []client.Item) (rest []client.Item, _ error) {
-	c, now := s.View()
-	if c == nil {
-		return nil, errStale
-	}
-	s.withMarks(c, func(witnessed time.Duration) {
-		items = slices.DeleteFunc(items, func(item client.Item) bool {
-			return item.Modified > s.marks.Outlived(item.Key, witnessed) || now-item.Modified < c.Policies.At(item.Key).GetExpireAfter()
-		})
-	})
-	txn, n := client.NewTxn().Counted(), 0
-	for size := 0; n < min(len(items), batchKeys) && size < batchBytes; n++ {
-		txn.Delete(items[n].Key, client.If(client.ModifiedAt(items[n].Modified)))
-		size += len(items[n].Key)
-	}
-	if n == 0 {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	_, err := s.Client.Commit(ctx, txn.IfCommitTime(client.Before(c.FreshUntil)))
-	switch leg, declined := errors.AsType[*client.LegError](err); {
-	case declined && leg.Leg == n:
-		return nil, errStale
-	case declined: // it has been written since the scan, or another node is sweeping too
-		return s.unchanged(ctx, items)
-	case err != nil:
-		return nil, err
-	}
-	s.Expired.Add(uint64(n))
-	return items[n:], nil
-}
-
-// unchanged returns the items that a new scan still finds.
-func (s *Sweeper) unchanged(ctx context.Context, items []client.Item) ([]client.Item, error) {
-	page, err := s.Client.Scan(ctx, items[0].Key, keys.Next(items[len(items)-1].Key), client.Snapshot(), client.KeysOnly(), client.Limit(pageKeys))
-	modified := map[string]int64{}
-	for _, item := range page.Items {
-		modified[string(item.Key)] = item.Modified
-	}
-	return slices.DeleteFunc(items, func(item client.Item) bool { return modified[string(item.Key)] != item.Modified }), err
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,59 +107,47 @@ func TestKeysExpireAndNeverEarly(t *testing.T) {
 // The sweeper is paused after it has looked at the keys and the policy.
 func TestPausedSweeperDeletesNothingThatIsNoLongerDue(t *testing.T) {
 	for name, written := range map[string]bool{"a key is written": true, "its copy goes stale": false} {
-		t.Run(name, func(t *testing.T) {
-			_, c := start(t, testcluster.Config{Nodes: 1})
-			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
-			_, err := c.Commit(ctx, client.NewTxn().Put([]byte("a"), nil).Put([]byte("b"), nil))
-			must(t, err)
-			now, sweeps, paused := c.Now()+int64(time.Hour), 0, false
-			s, held := sweeperOf(c), markedCopy(now, now)
-			s.Led = func(all keys.Span) []keys.Span {
-				sweeps++
-				return []keys.Span{all}
-			}
-			s.View = func() (*system.Copy, int64) {
-				if sweeps == 0 {
+		for _, lateAfter := range []time.Duration{0, time.Hour} {
+			t.Run(fmt.Sprint(name, lateAfter), func(t *testing.T) {
+				_, c := start(t, testcluster.Config{Nodes: 1})
+				_, err := c.Commit(t.Context(), client.NewTxn().Put([]byte("a"), nil).Put([]byte("b"), nil))
+				must(t, err)
+				now, paused := c.Now()+int64(time.Hour), false
+				s, held := sweeperOf(c), markedCopy(now, now)
+				s.View = func() (*system.Copy, int64) {
+					if !paused && written {
+						_, err = c.Put(t.Context(), []byte("a"), nil)
+					} else if !paused {
+						held.FreshUntil = c.Now() - int64(time.Second)
+					}
+					paused = true
 					return held, now
-				} else if paused && (s.Expired.Load() > 0 || !written) {
-					stop()
-				} else if !paused && written {
-					_, err = c.Put(ctx, []byte("a"), nil)
-				} else if !paused {
-					held.FreshUntil = c.Now() - int64(time.Second)
 				}
-				paused = true
-				return held, now
-			}
-			s.Run(ctx)
-			must(t, err)
-			page, err := c.Scan(t.Context(), nil, nil)
-			if must(t, err); len(page.Items) != map[bool]int{true: 1, false: 2}[written] || string(page.Items[0].Key) != "a" {
-				t.Errorf("the keys left are %v", page.Items)
-			}
-		})
+				if failure := s.SweepOnce(t.Context(), lateAfter); (failure == nil) != written {
+					t.Errorf("the pass ended with %v", failure)
+				}
+				must(t, err)
+				page, err := c.Scan(t.Context(), nil, nil)
+				if must(t, err); len(page.Items) != map[bool]int{true: 1, false: 2}[written] || string(page.Items[0].Key) != "a" {
+					t.Errorf("the keys left are %v", page.Items)
+				}
+			})
+		}
 	}
 }
 
 // The clock was an hour behind when "b" was written, and has leapt since.
 func TestNoKeyAgesByALeapOfTheClock(t *testing.T) {
 	_, c := start(t, testcluster.Config{Nodes: 1})
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
+	ctx := t.Context()
 	old, err := c.Put(ctx, []byte("a"), nil)
 	must(t, err)
 	_, err = c.Put(ctx, []byte("b"), nil)
 	must(t, err)
 	now := c.Now() + int64(time.Hour)
 	s := sweeperOf(c)
-	s.View = func() (*system.Copy, int64) {
-		if s.Expired.Load() > 0 {
-			stop()
-		}
-		return markedCopy(old.Timestamp, now), now
-	}
-	s.Run(ctx)
+	s.View = func() (*system.Copy, int64) { return markedCopy(old.Timestamp, now), now }
+	must(t, s.SweepOnce(ctx, time.Hour))
 	page, err := c.Scan(t.Context(), nil, nil)
 	if must(t, err); len(page.Items) != 1 || string(page.Items[0].Key) != "b" {
 		t.Errorf("the keys left are %v", page.Items)
@@ -186,18 +175,10 @@ func TestSpanIsMarkedOnlyOnceItHasBeenRead(t *testing.T) {
 	s.KeepMarks(ctx)
 
 	cluster.Restart(0)
-	ctx, stop = context.WithCancel(t.Context())
-	defer stop()
-	_, err = c.Get(ctx, []byte("a"))
+	_, err = c.Get(t.Context(), []byte("a"))
 	must(t, err)
-	s.Witnessed, rounds = func() time.Duration { return time.Hour }, 0
-	s.View = func() (*system.Copy, int64) {
-		if rounds++; rounds == 3 { // after one sweep
-			stop()
-		}
-		return held, now
-	}
-	if s.Run(ctx); s.Expired.Load() > 0 {
+	s.Witnessed, s.View = func() time.Duration { return time.Hour }, func() (*system.Copy, int64) { return held, now }
+	if must(t, s.SweepOnce(t.Context(), time.Hour)); s.Expired.Load() > 0 {
 		t.Error("the key has expired")
 	}
 }
@@ -235,8 +216,8 @@ func TestClosedSpanIsNotMarked(t *testing.T) {
 	enter(seampb.Restoration_LOADED, seampb.Restoration_REVIEW)
 	once(s.KeepMarks, 1)
 	enter(seampb.Restoration_OPEN)
-	s.Witnessed = func() time.Duration { return time.Hour }
-	if once(s.Run, 2); s.Expired.Load() > 0 {
+	s.Witnessed, s.View = func() time.Duration { return time.Hour }, func() (*system.Copy, int64) { return held, now }
+	if must(t, s.SweepOnce(t.Context(), time.Hour)); s.Expired.Load() > 0 {
 		t.Error("the key has expired")
 	}
 }
@@ -247,5 +228,72 @@ func TestExpiryIsRefusedIfItIsTooShort(t *testing.T) {
 		if err := setExpiry(t.Context(), cluster, after); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v gave %v", after, err)
 		}
+	}
+}
+
+func putMany(t *testing.T, c *client.Client, batches, each int) {
+	for batch := range batches {
+		txn := client.NewTxn()
+		for i := range each {
+			txn.Put(fmt.Appendf(nil, "a/%02d/%04d", batch, i), nil)
+		}
+		_, err := c.Commit(t.Context(), txn)
+		must(t, err)
+	}
+}
+
+// All keys are due. The first span has several pages of them, and the second has one key.
+func TestLargeSpanHoldsUpNoOtherExpiry(t *testing.T) {
+	const batches, each = 20, 1000
+	_, c := start(t, testcluster.Config{Nodes: 1})
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	putMany(t, c, batches, each)
+	small, err := c.Put(ctx, []byte("s/1"), nil)
+	must(t, err)
+	now := c.Now() + int64(time.Hour)
+	s, held := sweeperOf(c), markedCopy(now, now)
+	held.Policies = system.Policies{{End: []byte("b"), ExpireAfter: int64(time.Minute)}, {Start: []byte("s"), ExpireAfter: int64(time.Minute)}}
+	s.View = func() (*system.Copy, int64) { return held, now }
+	stopped := make(chan struct{})
+	go func() { s.Run(ctx); close(stopped) }()
+	defer func() { stop(); <-stopped }()
+	earlier := 0
+	for batch, err := range c.Watch(ctx, nil, nil, client.WatchOptions{After: small.Timestamp}) {
+		must(t, err)
+		for _, change := range batch.Changes {
+			if string(change.Key) != "s/1" {
+				earlier++
+			} else if earlier > batches*each/2 {
+				t.Fatalf("the small span's key went after %d of the large one's %d", earlier, batches*each)
+			} else {
+				return
+			}
+		}
+	}
+}
+
+// A batch looks at the policies just before it is sent. Here none gets past that until another has come.
+func TestLatePassHasSeveralBatchesUnderWay(t *testing.T) {
+	const batches, each = 4, 1000
+	_, c := start(t, testcluster.Config{Nodes: 1})
+	putMany(t, c, batches, each)
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	now, second := c.Now()+int64(time.Hour), make(chan struct{})
+	s, held, looks := sweeperOf(c), markedCopy(now, now), new(atomic.Int32)
+	s.View = func() (*system.Copy, int64) {
+		switch looks.Add(1) { // the first is the page's
+		case 2:
+			select {
+			case <-second:
+			case <-ctx.Done():
+			}
+		case 3:
+			close(second)
+		}
+		return held, now
+	}
+	if must(t, s.SweepOnce(ctx, 0)); s.Expired.Load() != batches*each {
+		t.Errorf("%d keys have expired", s.Expired.Load())
 	}
 }
