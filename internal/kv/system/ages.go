@@ -1,6 +1,7 @@
 package system
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -67,24 +68,71 @@ func (m *Marks) Learn(c *Copy, witnessed time.Duration) {
 	if c.Standby.Closed() { // its keys go on arriving with another cluster's timestamps
 		policies = nil
 	}
+	var saved []*track
+	for _, s := range c.Ages.GetSpans() {
+		t := &track{Policy: &seampb.Policy{Start: s.Start, End: s.End, ExpiryId: s.ExpiryId}}
+		for _, k := range s.Marks {
+			t.marks = append(t.marks, markOf(k.Closed, time.Duration(k.Age), witnessed))
+		}
+		if c.Ages.Restored == c.Restored {
+			saved = append(saved, t)
+		}
+	}
 	m.of, m.tracks = c, nil
 	for _, p := range policies {
 		t := &track{Policy: p, spacing: max(time.Duration(p.ExpireAfter)/time.Duration(min(max(allMarks/len(policies), 1), mostMarks)), leastSpacing)}
-		for _, known := range old {
-			if known.ExpiryId == p.ExpiryId && known.Span().Covers(p.Span()) {
-				t.marks = append(t.marks, known.marks...)
-			}
-		}
-		for _, saved := range c.Ages.GetSpans() {
-			if c.Ages.Restored == c.Restored && saved.ExpiryId == p.ExpiryId && (keys.Span{Start: saved.Start, End: saved.End}).Covers(p.Span()) {
-				for _, k := range saved.Marks {
-					t.marks = append(t.marks, markOf(k.Closed, time.Duration(k.Age), witnessed))
-				}
-			}
-		}
+		t.marks = append(marksFor(p, old), marksFor(p, saved)...)
 		t.tidy(witnessed)
 		m.tracks = append(m.tracks, t)
 	}
+}
+
+// marksFor returns what some tracks, which are in key order, all say of a policy's keys. They must have every one of those.
+// One must be of the policy's own expiry, so that no mark is older than that.
+func marksFor(p *seampb.Policy, tracks []*track) (marks []mark) {
+	tracks = slices.DeleteFunc(slices.Clone(tracks), func(t *track) bool { return !t.Span().Overlaps(p.Span()) })
+	if !slices.ContainsFunc(tracks, func(t *track) bool { return t.ExpiryId == p.ExpiryId }) || !tile(tracks, p.Span()) {
+		return nil
+	}
+	for _, t := range tracks {
+		for _, k := range t.marks {
+			for _, other := range tracks {
+				k.closed = min(k.closed, other.closedBy(k.born))
+			}
+			if k.closed != 0 {
+				marks = append(marks, k)
+			}
+		}
+	}
+	return marks
+}
+
+// tile reports whether some tracks leave out no key of a span. There is at least one.
+func tile(tracks []*track, span keys.Span) bool {
+	all := tracks[0].Span()
+	for _, t := range tracks[1:] {
+		if bytes.Equal(t.Start, all.End) {
+			all.End = t.End
+		}
+	}
+	return all.Covers(span)
+}
+
+// closedBy returns the timestamp of the latest mark that was born by some time, or 0.
+func (t *track) closedBy(born time.Duration) (closed int64) {
+	for _, k := range t.marks {
+		if k.born <= born {
+			closed = max(closed, k.closed)
+		}
+	}
+	return closed
+}
+
+// hasAged reports whether the saved marks show that a policy's expiry has stood for its whole time.
+func (c *Copy) hasAged(p *seampb.Policy) bool {
+	return c.Ages.GetRestored() == c.Restored && slices.ContainsFunc(c.Ages.GetSpans(), func(s *seampb.Ages_Span) bool {
+		return s.ExpiryId == p.ExpiryId && len(s.Marks) > 0 && s.Marks[0].Age >= p.ExpireAfter
+	})
 }
 
 // tidy leaves out each mark that says no more than another, that is too near the last, or that a later one has joined in being due.

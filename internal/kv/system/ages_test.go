@@ -205,3 +205,65 @@ func TestExpiryThatIsShortenedBeginsAnew(t *testing.T) {
 		m.expect("b", time.Minute, time.Minute+15*time.Second)
 	}
 }
+
+// Each day's prefix gets the expiry of the day before, far more often than that lasts.
+func TestNeighborsKeepTheirAges(t *testing.T) {
+	m := &marking{t: t}
+	prefix := func(day int) string { return fmt.Sprint(1000 + day) }
+	for day := range 3 * MaxExpiries {
+		if err := m.expire(prefix(day), prefix(day+1), time.Minute); err != nil {
+			t.Fatal(err)
+		} else if day%50 == 49 {
+			m.restart()
+		}
+		m.run(5 * time.Second)
+		for _, ago := range []int{0, 5, 10, 20, day} {
+			if ago <= 10 && ago <= day {
+				m.expect(prefix(day-ago), m.now, m.now)
+			} else if 20 <= ago && ago <= day {
+				m.expect(prefix(day-ago), time.Minute, time.Minute+20*time.Second)
+			}
+		}
+	}
+	if joined := m.copy().Policies.Joined(); len(joined) != 1 {
+		t.Errorf("the policies are %v", joined)
+	}
+}
+
+func TestPartThatHadMoreReplicasKeepsItsAgesAndItsNeighbors(t *testing.T) {
+	m := &marking{t: t}
+	_ = m.expire("a", "d", time.Minute)
+	m.run(50 * time.Second)
+	for _, replicas := range []uint32{5, 0} {
+		c := m.copy()
+		put, _ := c.SetPolicies(c.Policies.Edit(keys.Prefix([]byte("b")), func(p *seampb.Policy) { p.Replicas = replicas }))
+		m.apply(put)
+		m.run(10 * time.Second)
+	}
+	for _, key := range []string{"a", "b", "c"} {
+		m.expect(key, time.Minute, time.Minute+9*time.Second)
+	}
+	if ps := m.copy().Policies; len(ps) != 1 {
+		t.Errorf("the policies are %v", ps)
+	}
+}
+
+func TestMarksServeOnlyAPolicyOfWhichTheyHaveEveryKey(t *testing.T) {
+	for had, want := range map[string]bool{"ac": false, "bd": false, "abcd": false, "abbd": true, "ad": true} {
+		var tracks []*track
+		for i := 0; i < len(had); i += 2 {
+			tracks = append(tracks, &track{Policy: &seampb.Policy{Start: []byte{had[i]}, End: []byte{had[i+1]}}, marks: []mark{{closed: 1}}})
+		}
+		if marks := marksFor(&seampb.Policy{Start: []byte("a"), End: []byte("d")}, tracks); len(marks) > 0 != want {
+			t.Errorf("the spans %s give %v", had, marks)
+		}
+	}
+}
+
+// It has no marks, so it could never join them, and would come to refuse the policies of the cluster that it follows.
+func TestStandbyDividesNoPolicyByAge(t *testing.T) {
+	c := &Copy{Standby: new(seampb.Standby), Policies: Policies{{End: []byte("b"), ExpireAfter: 1, ExpiryId: 1}}}
+	if parts := c.byAge(&seampb.Policy{End: []byte("c"), ExpireAfter: 1}, new(uint64)); len(parts) != 1 {
+		t.Errorf("it has %v", parts)
+	}
+}

@@ -29,7 +29,7 @@ const MaxExpiries = 64
 var (
 	ErrNoPolicy        = errors.New("no policy has any key of that span")
 	ErrTooManyPolicies = fmt.Errorf("the policies would take more than %d KiB: drop some, or give them shorter bounds", MaxPolicyBytes>>10)
-	ErrTooManyExpiries = fmt.Errorf("keys can expire in %d spans at most", MaxExpiries)
+	ErrTooManyExpiries = fmt.Errorf("keys can expire in %d spans at most, and neighbors count as one only once both have had their expiry for its whole time", MaxExpiries)
 )
 
 // Policies are in key order, and do not overlap. They are never modified.
@@ -133,7 +133,7 @@ func (ps Policies) Without(span keys.Span) (Policies, error) {
 	return ps.Edit(span, Clear), nil
 }
 
-// SetPolicies returns the put that replaces all the policies. An expiry keeps its ID, and so its keys' ages, only if one policy had given all its keys one that was no longer (R72).
+// SetPolicies returns the put that replaces all the policies.
 func (c *Copy) SetPolicies(ps Policies) (*seampb.SystemUpdate_Put, error) {
 	next := new(seampb.Policies)
 	if err := next.UnmarshalVT(c.Records.Get(PoliciesKey)); err != nil {
@@ -141,25 +141,59 @@ func (c *Copy) SetPolicies(ps Policies) (*seampb.SystemUpdate_Put, error) {
 	}
 	next.Policies = nil
 	for _, p := range ps {
-		p = p.CloneVT()
-		if old := c.Policies.within(p.Span()); p.ExpireAfter == 0 {
-			p.ExpiryId = 0
-		} else if len(old) == 1 && 0 < old[0].ExpireAfter && old[0].ExpireAfter <= p.ExpireAfter && old[0].Span().Covers(p.Span()) {
-			p.ExpiryId = old[0].ExpiryId
-		} else {
-			next.LastExpiryId++
-			p.ExpiryId = next.LastExpiryId
-		}
-		next.Policies = append(next.Policies, p)
+		next.Policies = append(next.Policies, c.byAge(p, &next.LastExpiryId)...)
 	}
 	record := wire.Encode(next)
 	if len(record) > MaxPolicyBytes {
 		return nil, ErrTooManyPolicies
-	} else if len(ps.expiring()) > MaxExpiries {
+	} else if len(Policies(next.Policies).expiring()) > MaxExpiries {
 		return nil, ErrTooManyExpiries
 	}
 	return c.Records.Replace(PoliciesKey, record), nil
 }
+
+// byAge divides a policy where its keys differ in how long they have had their expiry, and gives each part its ID (R72).
+// Keys keep their ID, and so their ages, if they had an expiry that was no longer. Parts that have both aged in full are joined under the later ID.
+func (c *Copy) byAge(p *seampb.Policy, lastID *uint64) (parts Policies) {
+	add := func(span keys.Span, id uint64) {
+		part := p.CloneVT()
+		part.Start, part.End, part.ExpiryId = span.Start, span.End, id
+		if last := len(parts) - 1; last >= 0 && (parts[last].ExpiryId == id || c.hasAged(parts[last]) && c.hasAged(part)) {
+			parts[last].End, parts[last].ExpiryId = part.End, max(parts[last].ExpiryId, id)
+		} else {
+			parts = append(parts, part)
+		}
+	}
+	addNew := func(span keys.Span) {
+		*lastID++
+		add(span, *lastID)
+	}
+	rest, kept := p.Span(), c.Policies.within(p.Span()).expiring()
+	if p.ExpireAfter == 0 {
+		add(rest, 0)
+		return parts
+	} else if c.Standby.Closed() && !(len(kept) == 1 && kept[0].Span().Covers(rest)) { // it has no marks, so its parts would never be joined
+		kept = nil
+	}
+	for _, old := range kept {
+		if old.ExpireAfter > p.ExpireAfter {
+			continue
+		}
+		span := old.Span().Intersect(rest)
+		if !bytes.Equal(span.Start, rest.Start) {
+			addNew(keys.Span{Start: rest.Start, End: span.Start})
+		}
+		if add(span, old.ExpiryId); bytes.Equal(span.End, rest.End) {
+			return parts
+		}
+		rest.Start = span.End
+	}
+	addNew(rest)
+	return parts
+}
+
+// Joined returns them as their users have set them, and not divided by age.
+func (ps Policies) Joined() Policies { return ps.Edit(keys.Span{}, func(*seampb.Policy) {}) }
 
 // WellFormed reports whether policies from outside are as Edit and SetPolicies leave them.
 func (ps Policies) WellFormed() bool {

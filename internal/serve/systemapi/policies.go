@@ -129,5 +129,5 @@ func policiesIn(c *system.Copy, err error) (*seampb.Policies, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &seampb.Policies{Policies: c.Policies}, nil
+	return &seampb.Policies{Policies: c.Policies.Joined()}, nil
 }
