@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/google/btree"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -60,46 +61,60 @@ func (r Reader) Read(ctx context.Context, fn func(client.Item) error) error {
 	if clusters := clustersOf(waiting); len(clusters) > 1 && len(r.Clusters) == 0 && r.Mixed != nil {
 		r.Mixed(clusters)
 	}
-	var open []*part
-	defer func() {
-		for _, p := range open {
-			p.stop()
-		}
-	}()
+	open := openParts{btree.NewG(8, func(a, b *part) bool { return cmp.Or(bytes.Compare(a.item.Key, b.item.Key), a.place-b.place) < 0 })}
+	defer open.Ascend(func(p *part) bool {
+		p.stop()
+		return true
+	})
 	var found []saved
-	for wanted := keys.Prefix(prefix); len(open)+len(waiting) > 0; {
-		var key []byte
-		if len(open) > 0 {
-			key = slices.MinFunc(open, func(a, b *part) int { return bytes.Compare(a.item.Key, b.item.Key) }).item.Key
-		}
+	for wanted, begun := keys.Prefix(prefix), 0; open.Len()+len(waiting) > 0; {
+		key := open.firstKey()
 		if len(waiting) > 0 && (key == nil || bytes.Compare(waiting[0].span.Start, key) <= 0) {
 			p := waiting[0]
 			p.next, p.stop = iter.Pull2(itemsIn(ctx, b, p.span))
-			waiting, open, err = waiting[1:], append(open, p), p.advance()
+			p.place, begun, waiting = begun, begun+1, waiting[1:]
+			err = open.advance(p)
 		} else if !keys.Before(key, wanted.End) {
 			return nil
-		} else if found, err = take(open, key, found[:0]); err == nil && wanted.Contains(key) {
+		} else if found, err = open.take(key, found[:0]); err == nil && wanted.Contains(key) {
 			err = lives(found, fn)
 		}
 		if err != nil {
 			return err
 		}
-		open = slices.DeleteFunc(open, func(p *part) bool { return p.item == nil })
 	}
 	return nil
 }
 
-// A part is a file that is being read. Its item is nil once it has ended.
+// A part is a file that is being read.
 type part struct {
 	name
-	span *backup.Span
-	item *seampb.Item
-	next func() (*seampb.Item, error, bool)
-	stop func()
+	// place counts those that were begun before it.
+	place int
+	span  *backup.Span
+	item  *seampb.Item
+	next  func() (*seampb.Item, error, bool)
+	stop  func()
 }
 
-func (p *part) advance() (err error) {
+// openParts is those that have an item, in the order of its key.
+type openParts struct{ *btree.BTreeG[*part] }
+
+func (o openParts) firstKey() []byte {
+	if p, ok := o.Min(); ok {
+		return p.item.Key
+	}
+	return nil
+}
+
+// advance takes a part that is not among them.
+func (o openParts) advance(p *part) (err error) {
 	p.item, err, _ = p.next()
+	if p.item == nil {
+		p.stop()
+	} else {
+		o.ReplaceOrInsert(p)
+	}
 	return err
 }
 
@@ -177,13 +192,13 @@ type saved struct {
 	run int64
 }
 
-func take(open []*part, key []byte, found []saved) ([]saved, error) {
-	for _, p := range open {
-		if bytes.Equal(p.item.Key, key) {
-			found = append(found, saved{p.item, p.cluster, p.span.Timestamp})
-			if err := p.advance(); err != nil {
-				return nil, err
-			}
+// take passes the first key.
+func (o openParts) take(key []byte, found []saved) ([]saved, error) {
+	for o.Len() > 0 && bytes.Equal(o.firstKey(), key) {
+		p, _ := o.DeleteMin()
+		found = append(found, saved{p.item, p.cluster, p.span.Timestamp})
+		if err := o.advance(p); err != nil {
+			return nil, err
 		}
 	}
 	return found, nil

@@ -14,6 +14,8 @@ import (
 const (
 	// A round that is behind takes no further manifest once it has this much. An opening may have to take one back.
 	roundBytes, roundManifests = 128 << 20, 256
+	// Each round lists all that is still to come. So one that is far behind takes listedBytes for each name, or a share of the names.
+	listedBytes, listedShare = 16 << 10, 4
 	// A round's outline has a span for so many bytes of each manifest, which keeps several nodes busy.
 	roundSpanBytes = 512 << 10
 )
@@ -100,7 +102,7 @@ func (t Tail) Changes(ctx context.Context, at int64) (*Image, error) {
 		for _, s := range m.Spans {
 			size += s.PlainBytes()
 		}
-		if at == 0 && (size >= roundBytes || len(im.changes) >= roundManifests) {
+		if at == 0 && (size >= max(roundBytes, int64(len(chain))*listedBytes) || len(im.changes) >= max(roundManifests, len(chain)/listedShare)) {
 			return errEnough
 		}
 		return nil

@@ -58,17 +58,23 @@ func checkSpan(ctx context.Context, b Bucket, s *Span, moved func()) error {
 	return nil
 }
 
-// Verify checks a span's chunks, and the index of their file. It decrypts them unless the span is of a manifest's head.
-func Verify(ctx context.Context, b Bucket, s *Span) (err error) {
-	if s.Versions+s.Records == 0 {
-		err = checkSpan(ctx, b, s, func() {})
-	} else {
-		err = ReadSpan(ctx, b, s, discard)
+// Verify checks some spans' chunks, and the indexes of their files. It decrypts them unless the spans are of a manifest's head.
+func Verify(ctx context.Context, b Bucket, spans ...*Span) error {
+	firstIn := map[string]*Span{} // an index has every span of its file
+	for _, s := range slices.Backward(spans) {
+		firstIn[s.File] = s
 	}
-	if err == nil && s.File != "" {
-		_, err = readIndex(ctx, b, s.File)
-	}
-	return err
+	return inGroups(spans, func(s *Span) (_ bool, err error) {
+		if s.Versions+s.Records == 0 {
+			err = checkSpan(ctx, b, s, func() {})
+		} else {
+			err = ReadSpan(ctx, b, s, discard)
+		}
+		if err == nil && s.File != "" && firstIn[s.File] == s {
+			_, err = readIndex(ctx, b, s.File)
+		}
+		return true, err
+	}, func(bool) error { return nil })
 }
 
 func discard(*Chunk) error { return nil }

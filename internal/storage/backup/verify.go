@@ -19,7 +19,7 @@ func check(ctx context.Context, b Bucket, n Name, read func(context.Context, Buc
 	if err != nil {
 		return nil, err
 	}
-	return m, inGroups(m.Spans, func(s *Span) (bool, error) { return true, Verify(ctx, b, s) }, func(bool) error { return nil })
+	return m, Verify(ctx, b, m.Spans...)
 }
 
 // VerifyPlace reads every byte of a place's backups, and returns the names of the manifests, of which the partial ones are last. It may run beside a backup or a prune.
