@@ -33,7 +33,8 @@ const (
 	feedRoutesEvery = 5 * time.Second
 	feedRetryAfter  = 200 * time.Millisecond
 	// A late round that is getting pages repeats the checkpoint this often, so that no reader takes it for stuck.
-	feedBeatEvery = 250 * time.Millisecond
+	// It goes on through a lull of half the time that it has got on, up to feedLongestLull, since a reader that leaves wastes that work.
+	feedBeatEvery, feedLongestLull = 250 * time.Millisecond, 5 * time.Second
 	// Outside a node, the feeds that are far behind keep up to so much in the folder for temporary files.
 	feedScratchBytes = 2 << 30
 	// So many idle ranges lengthen the interval as one read does: on the store that has the most, and in all.
@@ -252,7 +253,7 @@ func (f *follower) round(ctx context.Context, latest int64, spread time.Duration
 		err = ErrClosed
 	case r.Loaded:
 		err = ctx.Err()
-	case spread <= 0 && through > since && f.cursor.Whole() && !f.failing:
+	case spread <= 0 && (r.Behind || through-since > int64(feedBeatEvery)) && f.cursor.Whole() && !f.failing:
 		err = f.readLate(ctx, r)
 	default:
 		err = f.read(ctx, r, spread)
@@ -279,14 +280,18 @@ func (f *follower) readLate(ctx context.Context, r *feedRound) error {
 	ended, beat := make(chan error, 1), time.NewTicker(feedBeatEvery)
 	defer beat.Stop()
 	reading.Go(func() { ended <- f.read(ctx, r, 0) })
-	for {
+	for worked, lull := time.Duration(0), time.Duration(0); ; {
 		select {
 		case err := <-ended:
 			return err
 		case <-beat.C:
-			if r.lively.Swap(false) && !f.yield(f.batchOf(nil, f.cursor.Through())) {
-				return errReaderLeft
-			}
+			lull += feedBeatEvery
+		}
+		if r.lively.Swap(false) {
+			worked, lull = worked+feedBeatEvery, 0
+		}
+		if lull <= min(worked/2, feedLongestLull) && !f.yield(f.batchOf(nil, f.cursor.Through())) {
+			return errReaderLeft
 		}
 	}
 }

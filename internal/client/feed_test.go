@@ -82,24 +82,27 @@ func TestPagesOfABusyRangeGrowWithinTheFeedsMemory(t *testing.T) {
 	})
 }
 
-// A reader in another language leaves a node that is silent, and would never see the end of a long round.
+// A reader in another language leaves a node that is silent. It must see the end of a long round, and must leave one that is stuck.
 func TestALongRoundRepeatsItsCheckpointOnlyWhileItGetsOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const pages = 10
+		const working, stuck, through = 4 * time.Second, 10 * time.Second, 1000 * feed.Grain
 		f := newFake(t, 1)
-		c, span, asked := f.warm(Config{}), keys.Only([]byte("k")), 0
+		c, span, began := f.warm(Config{}), keys.Only([]byte("k")), time.Now()
 		f.play(func(*fakeNode, *seampb.Request) *seampb.Response {
-			time.Sleep(feedBeatEvery*4 + time.Millisecond)
-			asked++
-			return &seampb.Response{Changes: &seampb.Changes{More: asked < pages, Next: span.Start}}
+			more := time.Since(began) < working
+			if time.Sleep(feedBeatEvery / 3); !more {
+				time.Sleep(time.Until(began.Add(working + stuck)))
+			}
+			return &seampb.Response{Changes: &seampb.Changes{More: more, Next: span.Start}}
 		})
-		beats := 0
+		var last time.Duration
 		reader := &follower{c: c, span: span, cursor: feed.After(feed.Grain, span, false), yield: func(batch ChangeBatch) bool {
-			beats++
-			return batch.Checkpoint == feed.Grain && len(batch.Changes) == 0
+			silence := time.Since(began) - last
+			last += silence
+			return batch.Checkpoint == feed.Grain && len(batch.Changes) == 0 && silence <= feedBeatEvery
 		}}
-		if batch, err := reader.round(t.Context(), 2*feed.Grain, 0); err != nil || batch.Checkpoint != 2*feed.Grain || beats < pages/2 || beats > pages {
-			t.Errorf("it ended at %d after %d repeats: %v", batch.Checkpoint, beats, err)
+		if batch, err := reader.round(t.Context(), through, 0); err != nil || batch.Checkpoint != through || last <= working+time.Second || last > 2*working {
+			t.Errorf("it ended at %d, and its last repeat was after %v: %v", batch.Checkpoint, last, err)
 		}
 	})
 }
