@@ -1,0 +1,9 @@
+# Expiry fell behind, and one span held up the others
+
+An outside test of time and size found both. Three nodes took 50,000 new keys a second and expired 31,000, so the span grew for ever. Beside two million keys that fell due together, sessions with an expiry of 10 s could be read for a minute.
+
+**Cause.** One goroutine finished a policy before it looked at the next. It had one transaction under way, and rested after each page however late it was.
+
+**Fix.** Each policy has its own goroutine. A pass that is late and has found due keys stops resting, sweeps four ranges at once, and keeps 16 transactions under way. [The decision](../decisions/catching-up.md#expiry) has the numbers.
+
+**Tests.** `TestLargeSpanHoldsUpNoOtherExpiry` and `TestLatePassHasSeveralBatchesUnderWay`.
