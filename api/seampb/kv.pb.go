@@ -1330,8 +1330,11 @@ type Mutation struct {
 	Creates bool `protobuf:"varint,9,opt,name=creates,proto3" json:"creates,omitempty"`
 	// These let a PUT or a TOUCH bring back a deleted key. The new version's number is at least least_version, and its time of
 	// creation is at most created. Neither is part of what a request ID names. They need cluster version 5.
-	LeastVersion  int64 `protobuf:"varint,10,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
-	Created       int64 `protobuf:"varint,11,opt,name=created,proto3" json:"created,omitempty"`
+	LeastVersion int64 `protobuf:"varint,10,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
+	Created      int64 `protobuf:"varint,11,opt,name=created,proto3" json:"created,omitempty"`
+	// Unless it is 0, a DELETE that would commit at this time or later fails its conditions. It is for expiry, and must be the
+	// only mutation of a write with no request ID. It needs cluster version 5.
+	Before        int64 `protobuf:"fixed64,12,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1442,13 @@ func (x *Mutation) GetLeastVersion() int64 {
 func (x *Mutation) GetCreated() int64 {
 	if x != nil {
 		return x.Created
+	}
+	return 0
+}
+
+func (x *Mutation) GetBefore() int64 {
+	if x != nil {
+		return x.Before
 	}
 	return 0
 }
@@ -3691,7 +3701,7 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\aSubject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12\x18\n" +
-	"\aeffects\x18\x03 \x01(\fR\aeffects\"\xce\x03\n" +
+	"\aeffects\x18\x03 \x01(\fR\aeffects\"\xe6\x03\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seam.v1.Mutation.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3706,7 +3716,8 @@ const file_api_seampb_kv_proto_rawDesc = "" +
 	"\acreates\x18\t \x01(\bR\acreates\x12#\n" +
 	"\rleast_version\x18\n" +
 	" \x01(\x03R\fleastVersion\x12\x18\n" +
-	"\acreated\x18\v \x01(\x03R\acreated\"J\n" +
+	"\acreated\x18\v \x01(\x03R\acreated\x12\x16\n" +
+	"\x06before\x18\f \x01(\x10R\x06before\"J\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +

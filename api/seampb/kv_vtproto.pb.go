@@ -282,6 +282,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Creates = m.Creates
 	r.LeastVersion = m.LeastVersion
 	r.Created = m.Created
+	r.Before = m.Before
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1326,6 +1327,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.Created != that.Created {
+		return false
+	}
+	if this.Before != that.Before {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3105,6 +3109,12 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Before != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Before))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.Created != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Created))
@@ -5677,6 +5687,9 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.Created != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Created))
+	}
+	if m.Before != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8680,6 +8693,16 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Before", wireType)
+			}
+			m.Before = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Before = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16195,6 +16218,16 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Before", wireType)
+			}
+			m.Before = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Before = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,7 +9,7 @@ import (
 )
 
 func (n *Node) startExpiry() {
-	n.expiry.Config = expiry.Config{Client: n.client, Logger: n.cfg.Logger, View: n.expiryView, Witnessed: n.witnessed, Led: n.ledParts}
+	n.expiry.Config = expiry.Config{Client: n.client, Logger: n.cfg.Logger, View: n.expiryView, Witnessed: n.witnessed, Version: n.clusterVersion, Led: n.ledParts}
 	n.wg.Go(func() { n.expiry.Run(n.ctx) })
 	n.wg.Go(func() { n.expiry.KeepMarks(n.ctx) })
 }

@@ -32,7 +32,7 @@ const (
 	// Of a Mutation.
 	kindTag, valueTag, deltaTag           = 1*pb.Number + pb.Varint, 2*pb.Number + pb.Bytes, 3*pb.Number + pb.Varint
 	floorTag, conditionsTag, otherwiseTag = 4*pb.Number + pb.Varint, 6*pb.Number + pb.Bytes, 7*pb.Number + pb.Bytes
-	createsTag                            = 9*pb.Number + pb.Varint
+	createsTag, beforeTag                 = 9*pb.Number + pb.Varint, 12*pb.Number + pb.Fixed64
 )
 
 // A Decoder takes arenas several at a time, so that their waits for memory overlap. It is for one goroutine.
@@ -188,6 +188,8 @@ func (w *Write) decodeMutation(data []byte) bool {
 			m.Delta = protowire.DecodeZigZag(n)
 		case tag == createsTag:
 			m.Creates = n != 0
+		case tag == beforeTag:
+			m.Before = int64(n)
 		case tag == conditionsTag && m.Conditions == nil:
 			w.first[0], m.Conditions = &w.condition, w.first[:]
 			err = w.condition.UnmarshalVTUnsafe(bytes)

@@ -107,11 +107,13 @@ func validateApplicable(w *seampb.Write) *seampb.Error {
 		return validateLoad(w.Load)
 	case len(w.RequestId) == 0 && (w.Nonce == 0 || w.Born == 0):
 		return invalid("a write needs a request ID, or a nonce and the time of its birth")
-	case m.Kind == seampb.Mutation_DELETE_SPAN && len(m.Conditions) == 0 && m.Otherwise == nil && len(m.Value) == 0:
+	case m.Kind == seampb.Mutation_DELETE_SPAN && len(m.Conditions) == 0 && m.Otherwise == nil && len(m.Value) == 0 && m.Before == 0:
 		return validateSpan(w.Key, m.End)
 	}
 	if err := validateKey(w.Key); err != nil {
 		return err
+	} else if m.Before != 0 && len(w.RequestId) > 0 {
+		return invalid("a delete with a deadline takes no request ID")
 	}
 	return validateChain(m)
 }
@@ -133,6 +135,8 @@ func validateChain(m *seampb.Mutation) *seampb.Error {
 			return invalid("only a span delete has an end")
 		case (m.LeastVersion != 0 || m.Created != 0) && m.Kind != seampb.Mutation_PUT && m.Kind != seampb.Mutation_TOUCH:
 			return invalid("only a put or a touch sets a version")
+		case m.Before != 0 && (m.Kind != seampb.Mutation_DELETE || length > 1 || m.Otherwise != nil):
+			return invalid("only a delete with no alternative has a deadline")
 		case m.LeastVersion < 0 || m.LeastVersion > seampb.MaxLeastVersion || m.Created < 0:
 			return invalid("the version %d or the time of creation %d is out of range", m.LeastVersion, m.Created)
 		case len(m.Value) > keys.MaxValueSize:

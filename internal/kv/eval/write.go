@@ -118,6 +118,9 @@ func (a *attempt) evaluate(out *seampb.Response) error {
 		return err
 	}
 	o := decide(a.w.Mutation, present)
+	if before := a.w.Mutation.Before; before != 0 && ts >= before {
+		o = outcome{skipped: 1}
+	}
 	if !a.replacesUnseen() {
 		a.s.Handled += int64(len(present.Value))
 	}

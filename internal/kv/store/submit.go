@@ -52,6 +52,8 @@ func (s *Store) SubmitIn(requests []arena.Request, to Responder) {
 			c.Respond(&seampb.Response{Error: refusal})
 		} else if c.Request.Write.Revives() && !s.env.Versions.MayWrite(version.Five) {
 			c.Refuse(seampb.Error_REFUSED, nil, "%s", seampb.WhyNoRevival)
+		} else if c.Request.Write.GetMutation().GetBefore() != 0 && !s.env.Versions.MayWrite(version.Five) {
+			c.Refuse(seampb.Error_REFUSED, nil, `a delete with a deadline needs release 0.5 on every node, and then "seam upgrade"`)
 		} else {
 			r.add(c)
 		}

@@ -1,6 +1,6 @@
 // Package expiry deletes the keys that have outlived their policy. Each node sees to the ranges that it leads.
 //
-// An expiry is an ordinary transaction, so no read, feed or backup depends on a clock. It deletes a key only if that is
+// An expiry is an ordinary write, so no read, feed or backup depends on a clock. It deletes a key only if that is
 // as the scan found it, and commits only while the copy of the policies that it went by is fresh. So it is harmless
 // for two nodes to sweep one range, or for one to be paused. A key must be old both by the wall clocks and by [system.Marks].
 package expiry
@@ -14,6 +14,7 @@ import (
 
 	"github.com/seamkv/seam/internal/base/keys"
 	"github.com/seamkv/seam/internal/base/sleep"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/system"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	View func() (c *system.Copy, now int64)
 	// Witnessed is that of the node's store, or 0.
 	Witnessed func() time.Duration
+	// Version is the cluster's.
+	Version func() version.Version
 	// Led returns the parts of a span whose ranges the node seems to lead.
 	Led func(keys.Span) []keys.Span
 }
@@ -83,17 +86,17 @@ func (s *Sweeper) Run(ctx context.Context) {
 	}
 }
 
-// keepSweeping begins a pass in each period. One that follows a pass which has overrun is late from its start.
+// keepSweeping begins a pass in each period. One that follows a long pass goes easy for less time, or begins late.
 func (s *Sweeper) keepSweeping(ctx context.Context, span keys.Span, period time.Duration) {
-	for ease, failing := period/2+leastEase, false; ; {
+	for took, failing := time.Duration(0), false; ; {
 		for c, _ := s.View(); c == nil; c, _ = s.View() {
 			if !sleep.About(ctx, leastPeriod/2) {
 				return
 			}
 		}
 		began := time.Now()
-		err := s.newPass(began.Add(ease)).run(ctx, span)
-		took := time.Since(began)
+		err := s.newPass(began.Add(leastEase+min(period/2, period-took)), period/4+leastEase/4).run(ctx, span)
+		took = time.Since(began)
 		wait := period - took
 		if err != nil {
 			wait = min(period, retryAfter)
@@ -101,10 +104,7 @@ func (s *Sweeper) keepSweeping(ctx context.Context, span keys.Span, period time.
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Logger.Info("some keys will expire late", "span", span.String(), "err", err)
 		}
-		ease, failing = period/2+leastEase, err != nil
-		if took > period+leastEase {
-			ease = 0
-		}
+		failing = err != nil
 		if !sleep.About(ctx, wait) || ctx.Err() != nil {
 			return
 		}

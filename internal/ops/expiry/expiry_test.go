@@ -2,6 +2,7 @@ package expiry_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/settings"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/client"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/system"
@@ -45,7 +48,7 @@ func setExpiry(ctx context.Context, cluster *testcluster.Cluster, after time.Dur
 // sweeperOf returns one that leads every range, and has only just started.
 func sweeperOf(c *client.Client) *expiry.Sweeper {
 	return &expiry.Sweeper{Config: expiry.Config{
-		Client: c, Logger: slog.New(slog.DiscardHandler),
+		Client: c, Logger: slog.New(slog.DiscardHandler), Version: func() version.Version { return version.Newest },
 		Witnessed: func() time.Duration { return 0 }, Led: func(all keys.Span) []keys.Span { return []keys.Span{all} },
 	}}
 }
@@ -107,13 +110,14 @@ func TestKeysExpireAndNeverEarly(t *testing.T) {
 // The sweeper is paused after it has looked at the keys and the policy.
 func TestPausedSweeperDeletesNothingThatIsNoLongerDue(t *testing.T) {
 	for name, written := range map[string]bool{"a key is written": true, "its copy goes stale": false} {
-		for _, lateAfter := range []time.Duration{0, time.Hour} {
+		for lateAfter, at := range map[time.Duration]version.Version{0: version.Five, time.Minute: version.Four, time.Hour: version.Five} {
 			t.Run(fmt.Sprint(name, lateAfter), func(t *testing.T) {
 				_, c := start(t, testcluster.Config{Nodes: 1})
 				_, err := c.Commit(t.Context(), client.NewTxn().Put([]byte("a"), nil).Put([]byte("b"), nil))
 				must(t, err)
 				now, paused := c.Now()+int64(time.Hour), false
 				s, held := sweeperOf(c), markedCopy(now, now)
+				s.Version = func() version.Version { return at }
 				s.View = func() (*system.Copy, int64) {
 					if !paused && written {
 						_, err = c.Put(t.Context(), []byte("a"), nil)
@@ -295,5 +299,22 @@ func TestLatePassHasSeveralBatchesUnderWay(t *testing.T) {
 	}
 	if must(t, s.SweepOnce(ctx, 0)); s.Expired.Load() != batches*each {
 		t.Errorf("%d keys have expired", s.Expired.Load())
+	}
+}
+
+func TestBeforeTheUpgradeKeysExpireAndNoDeleteHasADeadline(t *testing.T) {
+	cluster, c := start(t, testcluster.Config{Nodes: 1, Settings: func(s *settings.Settings) { s.NodeMaxVersion = int64(version.Four) }})
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	put, err := c.Put(ctx, []byte("s/1"), nil)
+	must(t, err)
+	if _, err := c.Mutate(ctx, []byte("s/1"), &seampb.Mutation{Kind: seampb.Mutation_DELETE, Before: 1}); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("a delete with a deadline gives %v", err)
+	}
+	must(t, setExpiry(ctx, cluster, time.Second))
+	for batch, err := range c.Watch(ctx, nil, nil, client.WatchOptions{After: put.Timestamp}) {
+		if must(t, err); len(batch.Changes) > 0 {
+			return
+		}
 	}
 }

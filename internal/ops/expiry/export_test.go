@@ -9,5 +9,5 @@ import (
 
 // SweepOnce makes one pass over all keys, which is late after some time.
 func (s *Sweeper) SweepOnce(ctx context.Context, lateAfter time.Duration) error {
-	return s.newPass(time.Now().Add(lateAfter)).run(ctx, keys.Span{})
+	return s.newPass(time.Now().Add(lateAfter), time.Hour).run(ctx, keys.Span{})
 }
