@@ -24,7 +24,7 @@ func (blind blindWrites) visit(entry *wire.Writes, data *eval.State) {
 		switch m := w.Mutation; {
 		case w.Step != nil && w.Step.Kind == seampb.SessionStep_EXCHANGE:
 			blind.visitUnlocks(w.Step.Parts)
-		case m == nil || len(m.Conditions) > 0 || m.Creates:
+		case m == nil || len(m.Conditions) > 0 || m.Creates || m.Before != 0:
 		case m.Kind == seampb.Mutation_PUT:
 			blind[string(w.Key)] = mvcc.Version{Timestamp: data.Closed, Count: 1, Value: m.Value}
 		case m.Kind == seampb.Mutation_DELETE:

@@ -100,11 +100,15 @@ func (r *run) tryGuards() error {
 	return nil
 }
 
-// tryToRevive puts a key with the version that it had before a delete, which the previous release takes for invalid.
+// tryToRevive puts a key with the version that it had before a delete, and deletes another with a deadline. The previous release takes both for invalid.
 func (r *run) tryToRevive(want ...error) error {
 	return await(r.ctx, settleLimit, func(ctx context.Context) error {
 		_, err := r.goClients[0].Mutate(ctx, []byte("~revived"), &seampb.Mutation{Kind: seampb.Mutation_PUT, LeastVersion: 7})
-		return expect(slices.ContainsFunc(want, func(w error) bool { return errors.Is(err, w) }), "a put that revives a key got %v, and not %v", err, want)
+		_, errDelete := r.goClients[0].Mutate(ctx, []byte("~expired"), &seampb.Mutation{Kind: seampb.Mutation_DELETE, Before: 1 << 62})
+		wanted := func(err error) bool {
+			return slices.ContainsFunc(want, func(w error) bool { return errors.Is(err, w) })
+		}
+		return expect(wanted(err) && wanted(errDelete), "a put that revives a key got %v, a delete with a deadline %v, and not %v", err, errDelete, want)
 	})
 }
 
