@@ -18,7 +18,7 @@ func (s *Sweeper) expire(ctx context.Context, batch []client.Item) error {
 	if s.Version() < version.Five {
 		return s.expireAtVersionFour(ctx, batch)
 	}
-	items, c, err := s.due(batch)
+	items, c, err := s.due(ctx, batch)
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	writes, ended := s.Client.NewBatch(), make(chan error, len(items))
@@ -45,7 +45,7 @@ func (s *Sweeper) expire(ctx context.Context, batch []client.Item) error {
 // expireAtVersionFour uses a transaction, since only that can then have a deadline.
 func (s *Sweeper) expireAtVersionFour(ctx context.Context, batch []client.Item) error {
 	for {
-		items, c, err := s.due(batch)
+		items, c, err := s.due(ctx, batch)
 		if len(items) == 0 {
 			return err
 		}

@@ -89,11 +89,6 @@ func (s *Sweeper) Run(ctx context.Context) {
 // keepSweeping begins a pass in each period. One that follows a long pass goes easy for less time, or begins late.
 func (s *Sweeper) keepSweeping(ctx context.Context, span keys.Span, period time.Duration) {
 	for took, failing := time.Duration(0), false; ; {
-		for c, _ := s.View(); c == nil; c, _ = s.View() {
-			if !sleep.About(ctx, leastPeriod/2) {
-				return
-			}
-		}
 		began := time.Now()
 		err := s.newPass(began.Add(leastEase+min(period/2, period-took)), period/4+leastEase/4).run(ctx, span)
 		took = time.Since(began)

@@ -33,9 +33,9 @@ type pass struct {
 	*Sweeper
 	lateAt time.Time
 	// doubling is the lateness that doubles its batches under way.
-	doubling time.Duration
-	found    atomic.Bool
-	slots    *semaphore.Weighted
+	doubling      time.Duration
+	found, missed atomic.Bool
+	slots         *semaphore.Weighted
 }
 
 func (s *Sweeper) newPass(lateAt time.Time, doubling time.Duration) *pass {
@@ -64,7 +64,10 @@ func (p *pass) run(ctx context.Context, span keys.Span) error {
 		})
 		<-next.Done()
 	}
-	return ranges.Wait()
+	if err := ranges.Wait(); err != nil || !p.missed.Load() {
+		return err
+	}
+	return errStale
 }
 
 // sweep calls hurrying once the next range need not wait for it.
@@ -100,7 +103,7 @@ func (s *Sweeper) scan(ctx context.Context, span keys.Span) (client.Page, error)
 
 // expirePage leaves its batches to a group if it hurries.
 func (p *pass) expirePage(ctx context.Context, items []client.Item, deletions *errgroup.Group) error {
-	items, _, err := p.due(items)
+	items, _, err := p.due(ctx, items)
 	for len(items) > 0 && err == nil {
 		n := 0
 		for size := 0; n < min(len(items), batchKeys) && size < batchBytes; n++ {
@@ -110,7 +113,7 @@ func (p *pass) expirePage(ctx context.Context, items []client.Item, deletions *e
 		items = items[n:]
 		p.found.Store(true)
 		if !p.hurries() {
-			err = p.expire(ctx, batch)
+			err = p.attempt(ctx, batch)
 			continue
 		}
 		share := batchesAtOnce / p.width()
@@ -119,17 +122,29 @@ func (p *pass) expirePage(ctx context.Context, items []client.Item, deletions *e
 		}
 		deletions.Go(func() error {
 			defer p.slots.Release(share)
-			return p.expire(ctx, batch)
+			return p.attempt(ctx, batch)
 		})
 	}
 	return err
 }
 
-// due keeps the items that have outlived their policy. It returns the copy that says so.
-func (s *Sweeper) due(items []client.Item) ([]client.Item, *system.Copy, error) {
+// attempt goes on past a batch that has missed its deadline. That is usual under load, and to begin again would starve the range's last keys.
+func (p *pass) attempt(ctx context.Context, batch []client.Item) error {
+	err := p.expire(ctx, batch)
+	if err == errStale {
+		p.missed.Store(true)
+		return nil
+	}
+	return err
+}
+
+// due keeps the items that have outlived their policy. It returns the copy that says so, and waits for one that is fresh.
+func (s *Sweeper) due(ctx context.Context, items []client.Item) ([]client.Item, *system.Copy, error) {
 	c, now := s.View()
-	if c == nil {
-		return nil, nil, errStale
+	for ; c == nil; c, now = s.View() {
+		if !sleep.About(ctx, leastPeriod/2) {
+			return nil, nil, ctx.Err()
+		}
 	}
 	s.withMarks(c, func(witnessed time.Duration) {
 		items = slices.DeleteFunc(items, func(item client.Item) bool {
