@@ -44,6 +44,7 @@ Three nodes had four cores each, with their data in memory. These are single run
 | `seam range list`, and its memory | 80,000 | 2.7 s; 541 MB | 3.7 s; 131 MB |
 | | 80,000, busy | 2.9 s; 569 MB | 3.0 s; 109 MB |
 | `seam check`, and its memory | 80,000 | 2.4 s; 583 MB | 2.4 s; 112 MB |
+| | 80,000, busy | 3.4 s; 593 MB | 3.2 and 3.0 s; 110 MB |
 
 The 30 ms are mostly the start of `curl`. The count gains by [logging nothing](../bugs/wide-scan-logs.md), though in one run just after a restart it took as much CPU as before.
 A scan whose keys are spread over half of its span loses, since it starts over eight times. Pages make the list and the check no faster at this size. They bound the memory and each node's answer, and the list no longer has 15 s for all its pages.
