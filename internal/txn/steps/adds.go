@@ -38,15 +38,17 @@ func appendEscrow(list []byte, e Escrow) []byte {
 	return binary.AppendVarint(append(list, 1), e.Floor)
 }
 
-func (r *reader) signed() int64 {
-	n := r.number()
-	return int64(n>>1) ^ -int64(n&1)
-}
-
-func (r *reader) escrow(e *Escrow) {
-	if e.Allowance, e.Need, e.Sequencer, e.Floor = r.signed(), int64(r.number()), uint64(r.time()), NoFloor; r.number() != 0 {
-		e.Floor = r.signed()
+func (e *Escrow) readAt(list []byte, at int) (next int) {
+	allowance, at := numberAt(list, at)
+	need, at := numberAt(list, at)
+	sequencer, at := timeAt(list, at)
+	hasFloor, at := numberAt(list, at)
+	if e.Allowance, e.Need, e.Sequencer, e.Floor = signed(allowance), int64(need), uint64(sequencer), NoFloor; hasFloor == 0 {
+		return at
 	}
+	floor, at := numberAt(list, at)
+	e.Floor = signed(floor)
+	return at
 }
 
 // A DeferredAdd has applied, and is no version yet (R62). It is what one lock's holder added at one timestamp.
@@ -73,13 +75,17 @@ func AppendDeferred(list []byte, adds []DeferredAdd) []byte {
 // ReadDeferred appends the adds in such a list, and reports whether it is well formed.
 func ReadDeferred(adds []DeferredAdd, list []byte) (_ []DeferredAdd, ok bool) {
 	var a DeferredAdd
-	for r := (&reader{list: list}); r.more(); adds = append(adds, a) {
-		if key := r.bytes(); len(key) > 0 {
+	for next := 0; next < len(list); adds = append(adds, a) {
+		key, at := bytesAt(list, next)
+		if len(key) > 0 {
 			a.Key = key
 		}
-		a.Timestamp = r.time()
-		a.Grant, a.Delta, a.Writes = a.Timestamp-int64(r.number()), r.signed(), int64(r.number())
-		if r.failed || a.Key == nil {
+		a.Timestamp, at = timeAt(list, at)
+		sinceGrant, at := numberAt(list, at)
+		delta, at := numberAt(list, at)
+		writes, at := numberAt(list, at)
+		a.Grant, a.Delta, a.Writes, next = a.Timestamp-int64(sinceGrant), signed(delta), int64(writes), at
+		if next == malformed || a.Key == nil {
 			return nil, false
 		}
 	}

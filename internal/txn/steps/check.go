@@ -40,7 +40,7 @@ func CheckLocks(list []byte) error {
 	for r := (&reader{list: list}); r.more(); {
 		r.lock(&l)
 		switch {
-		case r.failed || l.Flags > allFlags, l.Flags&Adds != 0 && (l.IsSpan() || !l.Escrow.valid()):
+		case r.failed() || l.Flags > allFlags, l.Flags&Adds != 0 && (l.IsSpan() || !l.Escrow.valid()):
 			return errMalformed
 		case !l.Valid():
 			return errExtent
@@ -57,7 +57,7 @@ func checkParts(list []byte) error {
 	for r := (&reader{list: list}); r.more(); {
 		r.part(&p)
 		switch {
-		case r.failed:
+		case r.failed():
 			return errMalformed
 		case !p.Valid():
 			return errExtent
@@ -77,7 +77,7 @@ func (p *Part) checkChanges() error {
 	for r := (&reader{list: p.Changes}); r.more(); {
 		r.change(&c, &p.Extent)
 		switch {
-		case r.failed:
+		case r.failed():
 			return errMalformed
 		case c.Timestamp < last || c.Timestamp > p.Through || c.Timestamp != seampb.CommitFrom(c.Timestamp), c.Date < 0 || c.Date > MaxTimestamp:
 			return errTimestamp

@@ -40,11 +40,12 @@ func Effects(list []byte) iter.Seq[Effect] {
 	return func(yield func(Effect) bool) {
 		var e Effect
 		for r := (&reader{list: list}); r.more(); {
-			r.extent(&e.Extent)
-			if e.Did, e.Grant = Action(r.number()), 0; e.Did == Added {
-				e.Grant = r.time()
+			e.Key, e.End, r.at = extentAt(list, r.at)
+			did, at := numberAt(list, r.at)
+			if e.Did, e.Grant, r.at = Action(did), 0, at; e.Did == Added {
+				e.Grant, r.at = timeAt(list, at)
 			}
-			if r.failed || !yield(e) {
+			if r.failed() || !yield(e) {
 				return
 			}
 		}

@@ -51,16 +51,18 @@ func AppendLock(list []byte, l Lock) []byte {
 }
 
 func (r *reader) lock(l *Lock) {
-	r.extent(&l.Extent)
-	if l.Flags, l.Escrow = Flags(r.number()), (Escrow{}); l.Flags&Adds != 0 {
-		r.escrow(&l.Escrow)
+	list, at := r.list, r.at
+	l.Key, l.End, at = extentAt(list, at)
+	flags, at := numberAt(list, at)
+	if l.Flags, l.Escrow = Flags(flags), (Escrow{}); l.Flags&Adds != 0 {
+		at = l.Escrow.readAt(list, at)
 	}
+	r.at = at
 }
 
 // FirstExtent returns that of the lock or the part which begins a list.
 func FirstExtent(list []byte) (e Extent) {
-	r := reader{list: list}
-	r.extent(&e)
+	e.Key, e.End, _ = extentAt(list, 0)
 	return e
 }
 
@@ -68,7 +70,7 @@ func FirstExtent(list []byte) (e Extent) {
 func FirstLock(list []byte) (l Lock, rest []byte) {
 	r := reader{list: list}
 	r.lock(&l)
-	return l, list[r.at:]
+	return l, r.rest()
 }
 
 // Locks yields those in a list.
@@ -76,7 +78,7 @@ func Locks(list []byte) iter.Seq[Lock] {
 	return func(yield func(Lock) bool) {
 		var l Lock
 		for r := (&reader{list: list}); r.more(); {
-			if r.lock(&l); r.failed || !yield(l) {
+			if r.lock(&l); r.failed() || !yield(l) {
 				return
 			}
 		}
@@ -159,25 +161,38 @@ func AppendGrant(list []byte, g *Grant) []byte {
 	return list
 }
 
+func (r *reader) grant(g *Grant) {
+	list := r.list
+	header, at := numberAt(list, r.at)
+	if *g = (Grant{Status: Status(header &^ hasEscrow >> statusShift), Adds: header&hasEscrow != 0}); g.Status <= Unread {
+		g.Timestamp, at = timeAt(list, at)
+	}
+	if g.Adds {
+		at = g.Escrow.readAt(list, at)
+	}
+	if header&hasItem != 0 {
+		var version uint64
+		g.Modified, at = timeAt(list, at)
+		g.Created, at = timeAt(list, at)
+		version, at = numberAt(list, at)
+		g.Value, at = bytesAt(list, at)
+		g.Version = int64(version)
+	}
+	if header&hasRest != 0 {
+		g.End, at = optionalAt(list, at)
+		g.Record, at = optionalAt(list, at)
+		g.Generated, at = optionalAt(list, at)
+		g.Dropped, at = optionalAt(list, at)
+	}
+	r.at = at
+}
+
 // Grants yields those in a list.
 func Grants(list []byte) iter.Seq[Grant] {
 	return func(yield func(Grant) bool) {
+		var g Grant
 		for r := (&reader{list: list}); r.more(); {
-			header := r.number()
-			g := Grant{Status: Status(header &^ hasEscrow >> statusShift), Adds: header&hasEscrow != 0}
-			if g.Status <= Unread {
-				g.Timestamp = r.time()
-			}
-			if g.Adds {
-				r.escrow(&g.Escrow)
-			}
-			if header&hasItem != 0 {
-				g.Modified, g.Created, g.Version, g.Value = r.time(), r.time(), int64(r.number()), r.bytes()
-			}
-			if header&hasRest != 0 {
-				g.End, g.Record, g.Generated, g.Dropped = r.optional(), r.optional(), r.optional(), r.optional()
-			}
-			if r.failed || !yield(g) {
+			if r.grant(&g); r.failed() || !yield(g) {
 				return
 			}
 		}

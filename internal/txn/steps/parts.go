@@ -24,19 +24,22 @@ func AppendPart(list []byte, p Part) []byte {
 }
 
 func (r *reader) part(p *Part) {
-	r.extent(&p.Extent)
-	p.Grant, p.Through = r.time(), 0
-	if later := int64(r.number()); later != 0 {
-		p.Through = p.Grant + later
+	list, at := r.list, r.at
+	p.Key, p.End, at = extentAt(list, at)
+	p.Grant, at = timeAt(list, at)
+	later, at := numberAt(list, at)
+	if p.Through = 0; later != 0 {
+		p.Through = p.Grant + int64(later)
 	}
-	p.Changes = r.bytes()
+	size, at := numberAt(list, at)
+	p.Changes, r.at = stringAt(list, at, size)
 }
 
 // FirstPart returns the part that begins a list which is not empty, and the rest.
 func FirstPart(list []byte) (p Part, rest []byte) {
 	r := reader{list: list}
 	r.part(&p)
-	return p, list[r.at:]
+	return p, r.rest()
 }
 
 // Parts yields those in a list.
@@ -44,7 +47,7 @@ func Parts(list []byte) iter.Seq[Part] {
 	return func(yield func(Part) bool) {
 		var p Part
 		for r := (&reader{list: list}); r.more(); {
-			if r.part(&p); r.failed || !yield(p) {
+			if r.part(&p); r.failed() || !yield(p) {
 				return
 			}
 		}
@@ -119,21 +122,32 @@ func AppendChange(list []byte, c Change) []byte {
 }
 
 func (r *reader) change(c *Change, of *Extent) {
-	if c.Kind, c.Place = Kind(r.number()), 0; c.Kind&placed != 0 {
-		c.Kind, c.Place = c.Kind&^placed, uint32(r.number())
+	list := r.list
+	kind, at := numberAt(list, r.at)
+	var place uint64
+	if c.Kind = Kind(kind); c.Kind&placed != 0 {
+		c.Kind &^= placed
+		place, at = numberAt(list, at)
 	}
-	c.Timestamp, c.Writes, c.Delta, c.Date = r.time(), 0, 0, 0
-	if r.extent(&c.Extent); !of.IsSpan() {
+	c.Place, c.Writes, c.Delta, c.Date = uint32(place), 0, 0, 0
+	c.Timestamp, at = timeAt(list, at)
+	if c.Key, c.End, at = extentAt(list, at); !of.IsSpan() {
 		c.Key, c.End = of.Key, nil
 	}
-	c.Value = r.bytes()
-	if n := int64(r.number()); c.Kind == Put {
-		c.Writes = n
-	} else if c.Kind == Add {
-		c.Writes, c.Delta = n, r.signed()
-	} else {
-		c.Date = n
+	size, at := numberAt(list, at)
+	c.Value, at = stringAt(list, at, size)
+	n, at := numberAt(list, at)
+	switch c.Kind {
+	case Put:
+		c.Writes = int64(n)
+	case Add:
+		c.Writes = int64(n)
+		n, at = numberAt(list, at)
+		c.Delta = signed(n)
+	default:
+		c.Date = int64(n)
 	}
+	r.at = at
 }
 
 // Each yields the part's changes.
@@ -141,7 +155,7 @@ func (p *Part) Each() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		var c Change
 		for r := (&reader{list: p.Changes}); r.more(); {
-			if r.change(&c, &p.Extent); r.failed || !yield(c) {
+			if r.change(&c, &p.Extent); r.failed() || !yield(c) {
 				return
 			}
 		}

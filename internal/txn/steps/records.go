@@ -97,10 +97,20 @@ type Periods []byte
 // With adds one.
 func (p Periods) With(after, until int64) Periods { return appendTime(appendTime(p, after), until) }
 
+func (p Periods) each(yield func(after, until int64) bool) {
+	for next := 0; next < len(p); {
+		after, at := timeAt(p, next)
+		until, at := timeAt(p, at)
+		if next = at; !yield(after, until) {
+			return
+		}
+	}
+}
+
 // Name reports whether the lock with a grant was dropped.
 func (p Periods) Name(grant int64) bool {
-	for r := (&reader{list: p}); r.more(); r.time() {
-		if r.time() == grant {
+	for after := range p.each {
+		if after == grant {
 			return true
 		}
 	}
@@ -108,8 +118,8 @@ func (p Periods) Name(grant int64) bool {
 }
 
 func (p Periods) has(ts int64) bool {
-	for r := (&reader{list: p}); r.more(); {
-		if after, until := r.time(), r.time(); after < ts && ts <= until {
+	for after, until := range p.each {
+		if after < ts && ts <= until {
 			return true
 		}
 	}

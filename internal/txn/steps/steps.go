@@ -7,6 +7,7 @@ package steps
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"github.com/seamkv/seam/internal/base/keys"
 )
@@ -83,58 +84,74 @@ func appendExtent(b []byte, e Extent) []byte { return appendOptional(appendBytes
 
 func appendTime(b []byte, ts int64) []byte { return binary.LittleEndian.AppendUint64(b, uint64(ts)) }
 
-// A reader takes fields off a list. Once one is malformed, the rest are zero.
+// A reader takes items off a list. Once one is malformed, the rest are zero.
 //
-// Every replica goes through each list several times. So items are read in place: copying them took most of that time.
+// Every replica goes through each list several times. So items are read in place, since copying them took most of that
+// time, and the place of the next field is passed along in a register.
 type reader struct {
-	list   []byte
-	at     int
-	failed bool
+	list []byte
+	// at is malformed once an item has been.
+	at int
 }
+
+// malformed is a place beyond any list. A field that is read there is zero, and the next is there too.
+const malformed = math.MaxInt / 2
 
 func (r *reader) more() bool { return r.at < len(r.list) }
 
-func (r *reader) fail() { r.at, r.failed = len(r.list), true }
+func (r *reader) failed() bool { return r.at == malformed }
 
-func (r *reader) number() uint64 {
-	if at := r.at; at < len(r.list) && r.list[at] < 0x80 {
-		r.at++
-		return uint64(r.list[at])
+func (r *reader) rest() []byte { return r.list[min(r.at, len(r.list)):] }
+
+func signed(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
+
+// These return the field at a place in a list, and the place of the next.
+
+func numberAt(list []byte, at int) (n uint64, next int) {
+	for shift := 0; at < len(list) && (shift < 63 || list[at] < 2); shift += 7 {
+		b := list[at]
+		if at, n = at+1, n|uint64(b&0x7f)<<shift; b < 0x80 {
+			return n, at
+		}
 	}
-	n, size := binary.Uvarint(r.list[r.at:])
-	if r.at += size; size <= 0 {
-		r.fail()
-	}
-	return n
+	return 0, malformed
 }
 
-func (r *reader) take(n uint64) []byte {
-	rest := r.list[r.at:]
-	if n > uint64(len(rest)) {
-		r.fail()
-		return nil
+func timeAt(list []byte, at int) (_ int64, next int) {
+	if at+8 > len(list) {
+		return 0, malformed
 	}
-	r.at += int(n)
-	return rest[:n:n]
+	return int64(binary.LittleEndian.Uint64(list[at:])), at + 8
 }
 
-func (r *reader) bytes() []byte { return r.take(r.number()) }
-
-func (r *reader) optional() []byte {
-	if n := r.number(); n > 0 {
-		return r.take(n - 1)
+func stringAt(list []byte, at int, size uint64) (_ []byte, next int) {
+	if at > len(list) || size > uint64(len(list)-at) {
+		return nil, malformed
 	}
-	return nil
+	next = at + int(size)
+	return list[at:next:next], next
 }
 
-func (r *reader) extent(e *Extent) {
-	e.Key = r.bytes()
-	e.End = r.optional()
+func bytesAt(list []byte, at int) (_ []byte, next int) {
+	size, at := numberAt(list, at)
+	return stringAt(list, at, size)
 }
 
-func (r *reader) time() int64 {
-	if b := r.take(8); b != nil {
-		return int64(binary.LittleEndian.Uint64(b))
+func optionalAt(list []byte, at int) (_ []byte, next int) {
+	size, at := numberAt(list, at)
+	if size == 0 {
+		return nil, at
 	}
-	return 0
+	return stringAt(list, at, size-1)
+}
+
+func extentAt(list []byte, at int) (key, end []byte, next int) {
+	if at < len(list) { // nearly all are of one short key
+		if next = at + 1 + int(list[at]); list[at] < 0x80 && next < len(list) && list[next] == 0 {
+			return list[at+1 : next : next], nil, next + 1
+		}
+	}
+	key, at = bytesAt(list, at)
+	end, at = optionalAt(list, at)
+	return key, end, at
 }
