@@ -26,8 +26,11 @@ type Entry struct {
 }
 
 func newEntry(at rangestate.Position, data []byte, change *wire.Change) Entry {
-	return Entry{Position: at, Change: change, Writes: PlainWrites(data), size: len(data)}
+	return Entry{Position: at, Change: change, Writes: PlainWrites(data), size: sizeOf(data)}
 }
+
+// sizeOf is what an entry would take if it were not compressed. Limits on the work of applying go by that.
+func sizeOf(entry []byte) int { return len(entry) + wire.Saved(PlainWrites(entry)) }
 
 // ReadEntry decodes an entry of any replica's log, and reports whether it is sound.
 func ReadEntry(at rangestate.Position, data []byte) (Entry, bool) {

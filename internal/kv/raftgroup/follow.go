@@ -115,9 +115,9 @@ func (g *Group) makeRoom(m *wire.Message) bool {
 		return true
 	}
 	first := slices.IndexFunc(m.Entries, func(e []byte) bool {
-		var writes wire.Writes
-		return writes.UnmarshalVTUnsafe(PlainWrites(e)) == nil && slices.ContainsFunc(writes.Writes, storeenv.AddsData) &&
-			!(m.Pressing && g.env.TakeLeeway(len(e)))
+		writes, err := new(wire.WritesDecoder).Decode(PlainWrites(e))
+		return err == nil && slices.ContainsFunc(writes.Writes, storeenv.AddsData) &&
+			!(m.Pressing && g.env.TakeLeeway(sizeOf(e)))
 	})
 	if first >= 0 {
 		cutShort(m, first)

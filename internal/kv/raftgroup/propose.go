@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -31,14 +33,26 @@ func (g *Group) Advance() {
 
 // ProposeWrites appends an entry, if the replica leads and has room for it.
 func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
-	encoded := encodings.Get().(*[]byte)
-	defer encodings.Put(encoded)
-	*encoded = wire.EncodeCheckedIn(*encoded, writesTag, writes)
-	return g.propose(*encoded)
+	e := encodings.Get().(*encoding)
+	defer encodings.Put(e)
+	e.plain = wire.EncodeCheckedIn(e.plain, writesTag, writes)
+	if !slices.ContainsFunc(writes.Writes, isStep) || !g.env.Versions.MayWrite(version.Five) {
+		return g.propose(e.plain)
+	}
+	short := wire.CompressIn(e.short, e.plain)
+	if short == nil {
+		return g.propose(e.plain)
+	}
+	e.short = short
+	return g.propose(short)
 }
 
-// encodings has memory for an entry until the log has copied it.
-var encodings = sync.Pool{New: func() any { return new([]byte) }}
+func isStep(w *seampb.Write) bool { return w.Step != nil }
+
+// An encoding is memory for an entry until the log has copied it.
+type encoding struct{ plain, short []byte }
+
+var encodings = sync.Pool{New: func() any { return new(encoding) }}
 
 // ProposeChange is ProposeWrites for a change. A change of members must be one that the
 // applied state Allows. It is refused until any other is applied, and an entry of this term too,
@@ -81,7 +95,7 @@ func (g *Group) proposeRecord() {
 }
 
 func (g *Group) propose(data []byte) (index uint64, ok bool) {
-	if !g.replicator.reserve(len(data)) {
+	if !g.replicator.reserve(sizeOf(data)) {
 		return 0, false
 	}
 	index = g.log.lastIndex() + 1

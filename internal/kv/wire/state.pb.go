@@ -2363,7 +2363,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"a\n" +
 	"\x06Freeze\x12/\n" +
 	"\aattempt\x18\x01 \x01(\v2\x15.seam.wire.v1.AttemptR\aattempt\x12&\n" +
-	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xd5\x01\n" +
+	"\x02at\x18\x02 \x01(\v2\x16.seam.wire.v1.PositionR\x02at\"\xdb\x01\n" +
 	"\x06Writes\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x10R\bproposed\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.seam.v1.WriteR\x06writes\x12\x16\n" +
@@ -2372,7 +2372,7 @@ const file_internal_kv_wire_state_proto_rawDesc = "" +
 	"names_full\x183 \x01(\bR\tnamesFull\x12\x16\n" +
 	"\x06spills\x18d \x01(\bR\x06spills\x12\x16\n" +
 	"\x06strict\x18e \x01(\bR\x06strict\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107\"\x9d\t\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksumJ\x04\b4\x107J\x04\bf\x10g\"\x9d\t\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -30,7 +30,11 @@ func EncodeChecked(tag byte, m Encodable) []byte { return EncodeCheckedIn(nil, t
 func EncodeCheckedIn(memory []byte, tag byte, m Encodable) []byte {
 	data := encode(memory, 1, m, ChecksumSize)
 	data[0] = tag
-	return binary.LittleEndian.AppendUint32(append(data, checksumTag), crc32.Checksum(data[1:], castagnoli))
+	return appendChecksum(data)
+}
+
+func appendChecksum(entry []byte) []byte {
+	return binary.LittleEndian.AppendUint32(append(entry, checksumTag), crc32.Checksum(entry[1:], castagnoli))
 }
 
 // Intact reports whether what EncodeChecked made, without its tag, is still as it was.
@@ -83,8 +87,11 @@ func (d *WritesDecoder) Decode(data []byte) (*Writes, error) {
 	if d.entry = (Writes{Writes: d.entry.Writes[:0]}); len(d.rooms) > maxIdleRooms {
 		d.rooms, d.entry.Writes = nil, nil
 	}
+	data, err := expand(data)
+	if err != nil {
+		return nil, err
+	}
 	for len(data) > 0 {
-		var err error
 		if tag, _, body, rest := pb.Cut(data); tag == writesTag {
 			err, data = d.decodeWrite(body), rest
 		} else if _, _, n := protowire.ConsumeField(data); n >= 0 {
