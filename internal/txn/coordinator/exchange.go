@@ -98,7 +98,6 @@ func (s *session) draft() {
 
 // prepare does some of the next exchange's work while the ranges or the home do theirs, since they wait for all that is left until then.
 func (s *session) prepare() {
-	const worthSorting = 256
 	from := len(s.active)
 	if s.spans || s.drafts != nil {
 		return
@@ -113,9 +112,17 @@ func (s *session) prepare() {
 	}
 	if s.committing != nil && s == s.session && !s.spans && !s.room.isLeft() { // nobody who comes during the Commit could be in the round
 		s.draft()
-	} else if unsorted := len(s.slots) - s.inOrder; unsorted >= max(worthSorting, s.inOrder/4) {
+	} else if len(s.slots)-s.inOrder >= s.worthSorting() {
 		s.sortSlots()
 	}
+}
+
+// worthSorting is how many new slots are. What is left when a Commit ends holds up the round.
+func (s *session) worthSorting() int {
+	if s.committing != nil {
+		return max(16, s.inOrder/32)
+	}
+	return max(256, s.inOrder/4)
 }
 
 // sortSlots merges the new slots in among the rest.
