@@ -50,8 +50,13 @@ func compareItems(aKey []byte, a uint32, bKey []byte, b uint32) int {
 	return cmp.Compare(b, a)
 }
 
+// follows reports whether the leaf begins after an item.
+func (l *leaf) follows(key []byte, offset uint32) bool {
+	return compareItems(l.key, l.offset, key, offset) > 0
+}
+
 func (o *order) leafOf(key []byte, offset uint32) int {
-	return sort.Search(len(o.leaves), func(i int) bool { return compareItems(o.leaves[i].key, o.leaves[i].offset, key, offset) > 0 }) - 1
+	return sort.Search(len(o.leaves), func(i int) bool { return o.leaves[i].follows(key, offset) }) - 1
 }
 
 // Sort brings the order up to date, so that readers need not.
@@ -100,7 +105,20 @@ func (b *Buffer) placeSome(offsets []uint32) (rest []uint32) {
 			return offsets[i+1:]
 		}
 	}
-	return offsets[len(group):]
+	return b.placeRun(found[len(group)-1], offsets[len(group):])
+}
+
+// placeRun places items for as long as they belong in one leaf, and returns the rest. Keys that are written in order then need no search.
+func (b *Buffer) placeRun(i int, offsets []uint32) (rest []uint32) {
+	o := &b.order
+	for ; len(offsets) > 0; offsets = offsets[1:] {
+		key := b.Item(offsets[0]).Key()
+		if o.leaves[i].follows(key, offsets[0]) || i+1 < len(o.leaves) && !o.leaves[i+1].follows(key, offsets[0]) {
+			break
+		}
+		b.place(i, offsets[0])
+	}
+	return offsets
 }
 
 func (b *Buffer) place(i int, offset uint32) {

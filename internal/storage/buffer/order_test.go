@@ -30,17 +30,37 @@ func TestOrderAgreesWithASortedList(t *testing.T) {
 				}
 			}
 		}
-		b.Publish()
-		b.Sort()
-		var got []uint32
-		for _, l := range b.order.leaves {
-			b.sortLeaf(l)
-			got = append(got, l.offsets...)
-		}
-		slices.SortFunc(want, func(x, y uint32) int { return compareItems(b.Item(x).Key(), x, b.Item(y).Key(), y) })
-		if !slices.Equal(got, want) {
+		if !isInOrder(b, want) {
 			t.Fatalf("seed %d: the items are out of order", seed)
 		}
+	}
+}
+
+// isInOrder reports whether the buffer's order has just some items, as a sort would have them.
+func isInOrder(b *Buffer, items []uint32) bool {
+	b.Publish()
+	b.Sort()
+	var got []uint32
+	for _, l := range b.order.leaves {
+		b.sortLeaf(l)
+		got = append(got, l.offsets...)
+	}
+	slices.SortFunc(items, func(x, y uint32) int { return compareItems(b.Item(x).Key(), x, b.Item(y).Key(), y) })
+	return slices.Equal(got, items)
+}
+
+func TestRunsThatCrossLeavesAreInOrder(t *testing.T) {
+	random, b := rand.New(rand.NewPCG(1, 0)), New(4<<20, 0)
+	var items []uint32
+	for range 200 {
+		from, step := 5000+random.IntN(5000), random.IntN(5)-2
+		for i := range random.IntN(700) {
+			items = append(items, b.Next())
+			b.Add(Set, fmt.Appendf(nil, "journal/%06d", from+i*step), nil)
+		}
+	}
+	if !isInOrder(b, items) {
+		t.Fatal("the items are out of order")
 	}
 }
 
