@@ -6,8 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/keys"
@@ -31,7 +35,7 @@ func newWatch() watch {
 }
 
 // Every nonce begins with nonceMark, so that a write can be seen to reach a disk
-// with no help from the store and no knowledge of the log's format.
+// with no help from the store, and no knowledge of the log's format but how it compresses.
 const nonceMark = "\xfeSIM"
 
 func nonce(serial uint32) uint64 {
@@ -40,6 +44,29 @@ func nonce(serial uint32) uint64 {
 
 // stored is told of the bytes that a node has made durable outside its state engine.
 func (w *watch) stored(n *Node, data []byte) {
+	w.noteNonces(n, data)
+	for plain := range expansions(data) {
+		w.noteNonces(n, plain)
+	}
+}
+
+// expansions yields what each compressed entry that lies whole in some bytes has.
+func expansions(data []byte) iter.Seq[[]byte] {
+	const begins, largest = "\x01\xb2\x06", 16 << 20
+	return func(yield func([]byte) bool) {
+		for _, rest, found := bytes.Cut(data, []byte(begins)); found; _, rest, found = bytes.Cut(rest, []byte(begins)) {
+			block, _ := protowire.ConsumeBytes(rest)
+			if size, err := s2.DecodedLen(block); err != nil || size > largest {
+				continue
+			}
+			if plain, err := s2.Decode(nil, block); err == nil && !yield(plain) {
+				return
+			}
+		}
+	}
+}
+
+func (w *watch) noteNonces(n *Node, data []byte) {
 	for {
 		i := bytes.Index(data, []byte(nonceMark))
 		if i < 0 || len(data) < i+8 {
