@@ -34,6 +34,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | --- | --- |
 | [batched-transactions](decisions/batched-transactions.md) | How does one node run all the transfers, and what did that gain? |
 | [coordinator-speed](decisions/coordinator-speed.md) | Where does a round of transfers spend its time, and what shortened it? |
+| [compressed-steps](decisions/compressed-steps.md) | Why does a leader compress the steps of transactions, and why do Commits still not overlap rounds? |
 | [overlapping-rounds](decisions/overlapping-rounds.md) | Why does the coordinator still take turns with the ranges? |
 | [locks-in-the-ranges](decisions/locks-in-the-ranges.md) | What must a range do so that a node can run transactions in batches, and nobody else starves? |
 | [add-locks](decisions/add-locks.md) | How could every node coordinate transfers on one hot account? |

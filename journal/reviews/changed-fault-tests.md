@@ -2352,3 +2352,8 @@ A second reader found it **as strict**. A drop at a later silence leaves a highe
 It would no longer notice a keepalive that counts nothing, up to three times. The code has no such path but the reader's note, which is the race. Neither version checks that the ping comes first, which `TestSilentClientIsDropped` does for an idle client.
 
 The readers also judged these scripts. `damageFiles` in `scenario_disk.go` is as strict, since byte 5000 is in a frame again. `dying.go` and `run.go` are stricter, since the oldest build and mixed clusters now spread too. No verdict names the two changed lines of `scenario.go`.
+
+### Compressed entries
+
+The simulator's `watch.stored` and `audit.answered` look for a write's nonce, or a step's lists, among the bytes that are durable. An entry with steps [may now be compressed](../decisions/compressed-steps.md).
+Both now also look in what such an entry expands to, if it lies whole in those bytes. They use the library and not the store's decoder. No limit, workload or seed changed.

@@ -157,6 +157,7 @@ func (a *audit) answered(n *Node, request *seampb.Request, response *seampb.Resp
 	entries, err := entriesFrom(log, log.FirstIndex())
 	nonce := binary.LittleEndian.AppendUint64(nil, w.Step.Session.Nonce)
 	at := slices.IndexFunc(entries, func(e []byte) bool {
+		e = expanded(e)
 		return bytes.Contains(e, nonce) && bytes.Contains(e, w.Step.Parts) && bytes.Contains(e, w.Step.Locks)
 	})
 	if at < 0 {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -42,27 +41,33 @@ func nonce(serial uint32) uint64 {
 	return uint64(binary.LittleEndian.Uint32([]byte(nonceMark))) | uint64(serial)<<32
 }
 
-// stored is told of the bytes that a node has made durable outside its state engine.
-func (w *watch) stored(n *Node, data []byte) {
-	w.noteNonces(n, data)
-	for plain := range expansions(data) {
-		w.noteNonces(n, plain)
+// compressedMark begins a compressed entry.
+const compressedMark = "\x01\xb2\x06"
+
+// expanded returns what a compressed entry has, if one lies whole at the start of some bytes, and otherwise those.
+func expanded(entry []byte) []byte {
+	const largest = 16 << 20
+	rest, compressed := bytes.CutPrefix(entry, []byte(compressedMark))
+	block, _ := protowire.ConsumeBytes(rest)
+	if size, err := s2.DecodedLen(block); !compressed || err != nil || size > largest {
+		return entry
 	}
+	plain, err := s2.Decode(nil, block)
+	if err != nil {
+		return entry
+	}
+	return plain
 }
 
-// expansions yields what each compressed entry that lies whole in some bytes has.
-func expansions(data []byte) iter.Seq[[]byte] {
-	const begins, largest = "\x01\xb2\x06", 16 << 20
-	return func(yield func([]byte) bool) {
-		for _, rest, found := bytes.Cut(data, []byte(begins)); found; _, rest, found = bytes.Cut(rest, []byte(begins)) {
-			block, _ := protowire.ConsumeBytes(rest)
-			if size, err := s2.DecodedLen(block); err != nil || size > largest {
-				continue
-			}
-			if plain, err := s2.Decode(nil, block); err == nil && !yield(plain) {
-				return
-			}
+// stored is told of the bytes that a node has made durable outside its state engine.
+func (w *watch) stored(n *Node, data []byte) {
+	for w.noteNonces(n, data); ; data = data[1:] {
+		i := bytes.Index(data, []byte(compressedMark))
+		if i < 0 {
+			return
 		}
+		data = data[i:]
+		w.noteNonces(n, expanded(data))
 	}
 }
 
