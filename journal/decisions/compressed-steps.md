@@ -25,6 +25,7 @@ An entry that has a step, and 256 bytes or more, becomes one S2 block with the u
 
 - **One decoder expands it,** into new memory, since a range may keep a step's keys. The leader applies what it proposed, and so never expands it.
 - **Limits on applying count it in full:** a replica's turn, what a leader may have unapplied, and a full disk's leeway. Limits on the log and on its memory count what is there.
+  So a follower that is slow to apply can fall some five times as many transfers behind before it holds its leader back, and one that was away finds as many more in the log.
 - **The simulator** finds a write or a step on a disk by its bytes, which a block hides. Most storms failed at once, which also showed that they meet such entries. It now expands the blocks that it finds.
 
 ## What each change gains

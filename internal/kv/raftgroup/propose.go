@@ -39,12 +39,11 @@ func (g *Group) ProposeWrites(writes *wire.Writes) (index uint64, ok bool) {
 	if !slices.ContainsFunc(writes.Writes, isStep) || !g.env.Versions.MayWrite(version.Five) {
 		return g.propose(e.plain)
 	}
-	short := wire.CompressIn(e.short, e.plain)
-	if short == nil {
+	e.short = wire.CompressIn(e.short, e.plain)
+	if len(e.short) == 0 {
 		return g.propose(e.plain)
 	}
-	e.short = short
-	return g.propose(short)
+	return g.propose(e.short)
 }
 
 func isStep(w *seampb.Write) bool { return w.Step != nil }

@@ -19,17 +19,17 @@ const (
 	leastCompressed, mostCompressed = 256, 16 << 20
 )
 
-// CompressIn returns a shorter form of what EncodeChecked has made of some writes, in the place of an earlier result, or nil.
+// CompressIn returns a shorter form of what EncodeChecked has made of some writes, in the place of an earlier result. It is empty if there is none.
 func CompressIn(memory, entry []byte) []byte {
 	if len(entry) < leastCompressed || len(entry) > mostCompressed {
-		return nil
+		return memory[:0]
 	}
 	const mostHeader = 8 // the entry's tag, and the field's tag and length
 	body := entry[1 : len(entry)-ChecksumSize]
 	memory = slices.Grow(memory[:0], mostHeader+s2.MaxEncodedLen(len(body))+ChecksumSize)
 	block := s2.Encode(memory[mostHeader:cap(memory)], body)
 	if len(block) > len(body)-len(body)/8 {
-		return nil
+		return memory
 	}
 	return appendChecksum(protowire.AppendBytes(protowire.AppendVarint(append(memory, entry[0]), compressedTag), block))
 }

@@ -44,7 +44,7 @@ func TestWritesThatGainNothingStayAsTheyAre(t *testing.T) {
 	noise := make([]byte, 4096)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	for name, parts := range map[string][]byte{"short": make([]byte, 100), "random": noise, "huge": make([]byte, mostCompressed)} {
-		if plain := EncodeChecked(1, stepWith(parts)); CompressIn(nil, plain) != nil || Saved(plain[1:]) != 0 {
+		if plain := EncodeChecked(1, stepWith(parts)); len(CompressIn(make([]byte, 9), plain)) > 0 || Saved(plain[1:]) != 0 {
 			t.Errorf("a %s step is compressed", name)
 		}
 	}
