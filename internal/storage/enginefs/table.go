@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
@@ -34,7 +35,7 @@ type Table struct {
 // name. What is read in bulk does not stay in the kernel's cache. The kernel is kept from reading
 // ahead: it may ask for megabytes at once, and a request would wait behind them.
 func OpenTable(disk vfs.FS, path string, key EngineID, bulk bool) (*Table, error) {
-	f, err := disk.Open(path, vfs.RandomReadsOption)
+	f, err := disk.Open(path, vfs.RandomReadsOption, pagecache.NoAccessTime{})
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +117,9 @@ func (t *Table) ReadPages(buffer *[]byte, offset int64, length int, fill func(f 
 		*buffer = make([]byte, size)
 	}
 	pages := (*buffer)[:size]
+	if at := uint64(from / pageBytes * sumBytes); at < uint64(len(t.sums)) {
+		prefetch.Value(&t.sums[at])
+	}
 	if err := fill(t.File, pages, from); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 		return decodeVersion(ts, f.Found)
 	}
 	if ticket.Missed {
+		e.cache.PrefetchRoom(hash)
 		newest, err := f.version(e, hash, key, never)
 		if err != nil || newest.Timestamp == 0 {
 			return Version{}, err

@@ -4,6 +4,9 @@ package pagecache
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
+// NoAccessTime is an option for a file that is opened to be read. The kernel's look at its access time is an eighth of a read from memory.
+type NoAccessTime struct{}
+
 // Read fills p from a file, and reports whether the kernel had all of it in memory. If
 // it had not, p is filled only if wait is set. Where the kernel cannot be asked,
 // everything counts as being in memory.

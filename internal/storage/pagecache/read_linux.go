@@ -8,6 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Apply is refused for another user's file, which then only costs more to read.
+func (NoAccessTime) Apply(f vfs.File) {
+	if fd := f.Fd(); fd != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_NOATIME)
+	}
+}
+
 // absent reports whether the kernel lacks some of a file's pages, which Linux tells since 6.5. A read
 // would tell too, but would also start the disk on them, which takes its thread some 40 µs.
 func absent(fd uintptr, offset int64, length int) bool {

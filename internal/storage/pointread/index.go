@@ -91,12 +91,18 @@ func (x *index) firstSeparator(run int) []byte {
 	return c.rest[:size]
 }
 
-// runOf returns the run at which a search for a key begins.
-func (x *index) runOf(key []byte) int {
+// prefetch fetches what runOf looks at.
+func (x *index) prefetch() {
+	prefetch.Slice(x.common)
 	if len(x.runs) <= prefetchedRuns {
 		prefetch.Whole(x.heads)
 		prefetch.Whole(x.runs)
 	}
+}
+
+// runOf returns the run at which a search for a key begins.
+func (x *index) runOf(key []byte) int {
+	x.prefetch()
 	switch bytes.Compare(key[:min(len(key), len(x.common))], x.common) {
 	case -1:
 		return 0

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/base/striped"
 )
 
@@ -48,6 +49,19 @@ type table struct {
 type probe struct {
 	filter
 	table *table
+	file  *tableFile // the table's, so that both can be fetched at once
+}
+
+// prefetchTable fetches what leads from the probe to a block, in three waits for memory and not seven.
+func (p *probe) prefetchTable() {
+	prefetch.Value(p.table)
+	if p.file != nil {
+		prefetch.Value(p.file)
+		prefetch.Slice(p.table.last)
+		prefetch.Value(p.file.file)
+		p.file.index.prefetch()
+		prefetch.Behind(p.file.file.File)
+	}
 }
 
 func probesOf(stretches []stretch) *keys.Map[[]probe] {
@@ -56,7 +70,7 @@ func probesOf(stretches []stretch) *keys.Map[[]probe] {
 		probes := make([]probe, len(s.tables))
 		for i, t := range s.tables {
 			if probes[i].table = t; t.file != nil {
-				probes[i].filter = t.file.filter
+				probes[i].filter, probes[i].file = t.file.filter, t.file
 			}
 		}
 		if !bytes.Equal(pieces[len(pieces)-1].Start, s.start) {

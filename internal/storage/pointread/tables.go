@@ -143,7 +143,11 @@ func (s *Tables) latest(f *Lookup, probes []probe, prefix []byte, hash uint64) (
 	}
 	for i := range probes {
 		t := probes[i].table
-		if !probes[i].mayHave(hash) || t.endsBefore(prefix) {
+		if !probes[i].mayHave(hash) {
+			continue
+		}
+		probes[i].prefetchTable()
+		if t.endsBefore(prefix) {
 			continue
 		}
 		if t.file == nil {
