@@ -179,6 +179,7 @@ func (w *worker) takeInputs() time.Duration {
 func (w *worker) flush() {
 	s := w.store
 	w.flushLinks()
+	w.logBatch.Count()
 	if w.hasLogWork() { // first, since it takes the longest
 		w.beginWrite()
 	}

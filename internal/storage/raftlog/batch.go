@@ -16,6 +16,8 @@ type Batch struct {
 	records []byte
 	ranges  []*Range
 	buffers buffers
+	// These are yet to be added to the log's counts.
+	appended, unreleased int64
 }
 
 // NewBatch returns an empty Batch.
@@ -91,9 +93,26 @@ func (b *Batch) Append(r *Range, first, term uint64, entries ...[]byte) {
 		cost, size = cost+s.cost(), size+int64(len(e))
 	}
 	r.unplaced += len(entries)
-	b.log.live.Add(cost)
-	b.log.demand.appended.Add(cost)
-	b.log.unreleased.Add(size)
+	b.appended, b.unreleased = b.appended+cost, b.unreleased+size
+	if b.appended > b.log.opts.MaxBytes/uncountedShare {
+		b.Count()
+	}
+}
+
+// A batch leaves no more than one part in uncountedShare of the log's limit out of its counts.
+const uncountedShare = 1 << 14
+
+// Count adds what the batch has appended and reused to the log's counts, as Write does. All
+// the workers read those for every entry, so each change to them has the others wait for memory.
+func (b *Batch) Count() {
+	if b.appended != 0 {
+		b.log.live.Add(b.appended)
+		b.log.demand.appended.Add(b.appended)
+	}
+	if b.unreleased != 0 {
+		b.log.unreleased.Add(b.unreleased)
+	}
+	b.appended, b.unreleased = 0, 0
 }
 
 func newSlot(position uint64, encoded []byte) slot {

@@ -32,6 +32,7 @@ func reuse(b []byte) []byte {
 // all earlier writes are durable, in the order of the writes; it may call Write.
 // If start is true no Flush is under way, and the caller must arrange for one.
 func (l *Log) Write(b *Batch, done func()) (start bool) {
+	b.Count()
 	if b.Empty() && done == nil {
 		return false
 	}

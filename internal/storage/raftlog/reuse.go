@@ -71,12 +71,14 @@ func (b *buffers) takeBack(entry []byte) {
 	b.free[number], b.bytes = append(b.free[number], entry[:0]), b.bytes+size
 }
 
-// Reuse is Release for entries that nothing points into any more. Later ones may take their memory.
+// Reuse is Release for entries that nothing points into any more. Later ones may take their memory. Count or Write must follow.
 func (b *Batch) Reuse(r *Range, index uint64) {
 	if through, first := min(index, r.LastIndex()-uint64(r.unplaced)), r.firstCached(); through >= first {
 		for _, entry := range r.cache.all()[:through-first+1] {
 			b.buffers.takeBack(entry)
+			b.unreleased -= int64(len(entry))
 		}
+		r.cache.dropFront(int(through - first + 1))
 	}
 	r.Release(index)
 }
