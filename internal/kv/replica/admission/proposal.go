@@ -34,6 +34,8 @@ type single struct {
 	write    [1]*seampb.Write
 	item     [1]seampb.Item
 	response [1]seampb.Response
+	// value is room for the item's.
+	value [256]byte
 }
 
 // keptCalls is the most calls whose memory an idle queue keeps. A busy one borrows from longLists.
@@ -66,7 +68,7 @@ func (p *Proposal) Responses() ([]seampb.Response, []seampb.Item) {
 	}
 	n := len(p.calls)
 	if n == 1 && p.calls[0].Arena != nil { // any other's responder may keep them
-		p.responses, p.items = p.one.response[:], p.one.item[:]
+		p.responses, p.items, p.one.item[0].Value = p.one.response[:], p.one.item[:], p.one.value[:0]
 		return p.responses, p.items
 	}
 	p.responses, p.items = slices.Grow(p.responses[:0], n)[:n], slices.Grow(p.items[:0], n)[:n]
