@@ -2,7 +2,6 @@ package readindex
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -14,19 +13,32 @@ import (
 	"github.com/seamkv/seam/internal/kv/replica/lifecycle"
 )
 
-// outcome is what is left to do once the confirmer is unlocked.
+// outcome is what is left to do once the confirmer is unlocked. Its memory is used again after carryOut.
 type outcome struct {
-	questions          []*question
-	confirmed, refused []*Read
+	questions                 []*question
+	taken, confirmed, refused []*unsettled
 	// suspects may have been deposed. wake is set if Chase has a new time.
 	suspects []*replica.Replica
 	wake     bool
+	replies  admission.Replies
+}
+
+var spareOutcomes = sync.Pool{New: func() any { return new(outcome) }}
+
+func newOutcome() *outcome { return spareOutcomes.Get().(*outcome) }
+
+func (out *outcome) release() {
+	clear(out.questions)
+	clear(out.taken)
+	clear(out.confirmed)
+	*out = outcome{questions: out.questions[:0], taken: out.taken[:0], confirmed: out.confirmed[:0], replies: out.replies}
+	spareOutcomes.Put(out)
 }
 
 // count takes one voter's word on a read, which has no incarnation if it is a refusal.
 // It reports false if the read needed the word, and it did not count.
-func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
-	if read.settled {
+func (out *outcome) count(read Read, word raftgroup.Sender) bool {
+	if read.settled() {
 		return true
 	}
 	members := read.members
@@ -39,60 +51,61 @@ func (out *outcome) count(read *Read, word raftgroup.Sender) bool {
 	return full
 }
 
-func (out *outcome) settle(read *Read) {
+func (out *outcome) settle(read Read) {
 	switch members := read.members; {
 	case members.Majority(read.confirmedBy):
-		read.settled, out.confirmed = true, append(out.confirmed, read)
+		out.confirmed = read.end(out.confirmed)
 	case !members.Majority(read.confirmedBy | read.unanswered):
-		read.settled, out.refused = true, append(out.refused, read)
+		out.refused = read.end(out.refused)
 	}
+}
+
+// end settles a read, and appends it to a list.
+func (read Read) end(list []*unsettled) []*unsettled {
+	read.uses++
+	return append(list, read.unsettled)
 }
 
 // dropIfOutdated refuses a read that a voter has denied, once its replica has moved on too. Doing it
 // again is then quicker than waiting for the other voter, which may be paused. It reports whether the read is settled.
-func (out *outcome) dropIfOutdated(read *Read) bool {
-	if read.settled {
+func (out *outcome) dropIfOutdated(read Read) bool {
+	if read.settled() {
 		return true
 	}
 	if v := read.Replica.View(); v.State != lifecycle.Live || v.Term != read.View.Term || v.Members != read.View.Members {
-		read.settled, out.refused = true, append(out.refused, read)
+		out.refused = read.end(out.refused)
 	}
-	return read.settled
+	return read.settled()
 }
 
 // giveUp takes one voter's silence on some reads.
-func (out *outcome) giveUp(store uint64, reads []*Read) {
+func (out *outcome) giveUp(store uint64, reads []Read) {
 	for _, read := range reads {
 		before := len(out.refused)
 		if out.count(read, raftgroup.Sender{Store: store}); len(out.refused) > before {
-			read.Replica.Requests().NoteTimeout()
+			out.refused[before].Replica.Requests().NoteTimeout()
 		}
 	}
 }
 
-var spareReplies = sync.Pool{New: func() any { return new(admission.Replies) }}
-
-// carryOut lets go of each response, since a round that nobody answers keeps its reads.
+// carryOut ends an outcome.
 func (c *Confirmer) carryOut(out *outcome) {
+	defer out.release()
 	for _, q := range out.questions {
 		c.host.Send(&q.batch)
 		spareQuestions.Put(q)
 	}
-	if len(out.confirmed) > 0 {
-		replies := spareReplies.Get().(*admission.Replies)
-		prefetch.Each(out.confirmed, 2, func(read **Read, depth int) {
-			if depth == 0 {
-				prefetch.Value((*read).unsettled)
-			} else {
-				(*read).Call.Arena.Prefetch(false)
-			}
-		}, func(read **Read) {
-			c.release(*read)
-			replies.Add((*read).Call, (*read).Response)
-		})
-		replies.Send()
-		spareReplies.Put(replies)
-	}
+	prefetch.Each(out.confirmed, 2, func(read **unsettled, depth int) {
+		if depth == 0 {
+			prefetch.Value(*read)
+		} else {
+			(*read).Call.Arena.Prefetch(false)
+		}
+	}, func(read **unsettled) {
+		c.release(*read)
+		out.replies.Add((*read).Call, (*read).Response)
+	})
+	out.replies.Send()
 	for _, read := range out.refused {
 		r := read.Replica
 		c.release(read)
@@ -101,15 +114,11 @@ func (c *Confirmer) carryOut(out *outcome) {
 		read.Call.Refuse(seampb.Error_UNAVAILABLE, c.env.Directory.Lookup(read.Call.Request.Key()), "range %d: %s", r.RangeID(), why)
 		c.host.CheckLeadership(r)
 	}
-	for _, settled := range [...][]*Read{out.confirmed, out.refused} {
-		for group := range slices.Chunk(settled, prefetch.Group) {
-			spent := make([]*unsettled, 0, prefetch.Group)
-			for _, read := range group {
-				read.Held = Held{}
-				spent, read.unsettled = append(spent, read.unsettled), nil
-			}
-			spareReads.Put(spent...)
+	for _, settled := range [...][]*unsettled{out.confirmed, out.refused} {
+		for _, read := range settled {
+			read.Held, read.members = Held{}, nil
 		}
+		c.spareReads.Put(settled...)
 	}
 	for _, r := range out.suspects {
 		c.host.CheckLeadership(r)

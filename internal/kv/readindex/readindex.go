@@ -43,6 +43,8 @@ const (
 	ChaseEvery = 3 * time.Millisecond
 	// Responses of up to smallResponse bytes are bounded by the number of requests.
 	smallResponse = 512
+	// No list of more than keptReads is used again.
+	keptReads = 1024
 )
 
 // Host is the store.
@@ -65,9 +67,11 @@ type Confirmer struct {
 	rounds    map[uint64]round
 	voters    map[uint64]*voter
 	// doubted reads have been denied by one voter, and wait for another.
-	doubted []*Read
+	doubted []Read
 	// chaseAt is 0 only while no read is gathered or doubted.
 	chaseAt time.Duration
+
+	spareReads spare.Pool[unsettled, *unsettled]
 
 	// held is the size of the larger responses that await confirmation.
 	held  atomic.Int64
@@ -88,29 +92,37 @@ type Held struct {
 	held int64 // its share of the confirmer's
 }
 
-// Read is one that the confirmer has taken.
+// Read is one that the confirmer has taken. A slow voter's round keeps it long after it is settled, and its memory is then another's.
 type Read struct {
-	// A slow voter's round keeps a read long after it is settled. So most of it is apart, and is then used again.
 	*unsettled
-	// These are all that asking and counting need of it. They are done on other processors than the reading was.
-	members       *quorum.Config
-	rangeID, term uint64
-
-	confirmedBy, unanswered quorum.Set
-	settled                 bool
+	use uint64
 }
 
+// settled runs under the confirmer's lock. Nothing else of a read may be used once it is true.
+func (read Read) settled() bool { return read.use != read.uses }
+
 type unsettled struct {
+	tally
 	Held
 	spare.Bundle[unsettled]
 }
 
-var spareReads spare.Pool[unsettled, *unsettled]
+// A tally is all that asking and counting need of a read. They are done on other processors than the reading was.
+type tally struct {
+	// uses counts the reads that have been settled in this memory.
+	uses uint64
+
+	members                 *quorum.Config
+	rangeID, term           uint64
+	confirmedBy, unanswered quorum.Set
+}
 
 // voter is another store, and the reads that it is yet to be asked about.
 type voter struct {
 	store    uint64
-	gathered []*Read
+	gathered []Read
+	// spare is the list of its last round that was answered.
+	spare []Read
 	// needed is set if some of them are counting on it.
 	needed bool
 	// round is its latest, until that is answered, and owesSince is when the first
@@ -125,7 +137,7 @@ func (v *voter) prompt(now time.Duration) bool { return v.round == 0 || now < v.
 type round struct {
 	store uint64
 	at    time.Duration
-	reads []*Read
+	reads []Read
 }
 
 // Hold counts a read's response until it is settled, unless the limit has been reached.
@@ -141,34 +153,37 @@ func (c *Confirmer) Hold(reading replica.Reading) (Held, bool) {
 	return Held{reading, size}, true
 }
 
-func newReads(held []Held) []Read {
-	reads, room := make([]Read, 0, len(held)), make([]*unsettled, 0, prefetch.Group)
+// take appends the memory of each read to a list.
+func (c *Confirmer) take(list []*unsettled, held []Held) []*unsettled {
 	for group := range slices.Chunk(held, prefetch.Group) {
-		room = spareReads.Take(room[:0], len(group))
+		list = c.spareReads.Take(list, len(group))
+		room := list[len(list)-len(group):]
 		for _, u := range room {
 			prefetch.Value(u)
 		}
 		for i, u := range room {
 			u.Held = group[i]
-			reads = append(reads, Read{unsettled: u, members: u.View.Members, rangeID: u.Replica.RangeID(), term: u.View.Term})
+			u.members, u.rangeID, u.term, u.confirmedBy, u.unanswered = u.View.Members, u.Replica.RangeID(), u.View.Term, 0, 0
 		}
 	}
-	return reads
+	return list
 }
 
 // prefetchMembers is for reads that are about to be asked about, or counted for.
-func prefetchMembers(reads []*Read) {
+func prefetchMembers(reads []Read) {
 	for _, read := range reads {
-		prefetch.Value(read)
+		if u := read.unsettled; u != nil { // or the compiler would find that out by a load, and wait for it
+			prefetch.Value(&u.tally)
+		}
 	}
 	for _, read := range reads {
-		if !read.settled {
+		if !read.settled() {
 			prefetch.Value(read.members)
 		}
 	}
 }
 
-func (c *Confirmer) release(read *Read) {
+func (c *Confirmer) release(read *unsettled) {
 	if read.held > 0 {
 		c.held.Add(-read.held)
 	}
@@ -179,13 +194,13 @@ func (c *Confirmer) Confirm(held []Held) {
 	if len(held) == 0 {
 		return
 	}
-	reads, now := newReads(held), c.host.Mono()
+	out, now := newOutcome(), c.host.Mono()
+	out.taken = c.take(out.taken, held)
 	var few [4]*voter
 	asked := few[:0]
-	var out outcome
 	c.mu.Lock()
-	for i := range reads {
-		read := &reads[i]
+	for _, u := range out.taken {
+		read := Read{u, u.uses}
 		var own [4]*voter
 		voters := own[:0]
 		members := read.members
@@ -204,17 +219,17 @@ func (c *Confirmer) Confirm(held []Held) {
 			}
 			voters = append(voters, asked[at])
 		}
-		if out.settle(read); !read.settled {
+		if out.settle(read); !read.settled() {
 			read.enlist(voters, now)
 		}
 	}
 	for _, v := range asked {
-		if c.ask(v, now, &out); len(v.gathered) > 0 {
-			c.chaseSoon(now, &out)
+		if c.ask(v, now, out); len(v.gathered) > 0 {
+			c.chaseSoon(now, out)
 		}
 	}
 	c.mu.Unlock()
-	c.carryOut(&out)
+	c.carryOut(out)
 }
 
 func (c *Confirmer) chaseSoon(now time.Duration, out *outcome) {
@@ -225,7 +240,7 @@ func (c *Confirmer) chaseSoon(now time.Duration, out *outcome) {
 
 // enlist gives the read to all its other voters, and counts on as few as it needs:
 // the prompt ones that were last the first to confirm a read, or else on all.
-func (read *Read) enlist(voters []*voter, now time.Duration) {
+func (read Read) enlist(voters []*voter, now time.Duration) {
 	lacking := read.members.Voters().Len() / 2
 	slices.SortFunc(voters, func(a, b *voter) int { return cmp.Compare(b.wonAt, a.wonAt) })
 	for _, v := range voters {
@@ -262,7 +277,7 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 		return
 	}
 	prefetchMembers(v.gathered)
-	reads := slices.DeleteFunc(v.gathered, func(read *Read) bool { return read.settled })
+	reads := slices.DeleteFunc(v.gathered, Read.settled)
 	if v.gathered, v.needed = reads, false; len(reads) == 0 {
 		return
 	}
@@ -276,7 +291,7 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 	}
 	c.lastRound++
 	c.rounds[c.lastRound] = round{v.store, now, reads}
-	v.gathered, v.round, v.askedAt = make([]*Read, 0, len(reads)), c.lastRound, now
+	v.gathered, v.spare, v.round, v.askedAt = slices.Grow(v.spare, len(reads)), nil, c.lastRound, now
 	*q = question{wire.Batch{To: v.store, ReadIndexRequest: &q.request}, wire.ReadIndexRequest{Round: v.round, Claims: claims}}
 	out.questions = append(out.questions, q)
 }
@@ -284,12 +299,11 @@ func (c *Confirmer) ask(v *voter, now time.Duration, out *outcome) {
 // TakeAnswer takes a peer's answer to a round.
 func (c *Confirmer) TakeAnswer(from raftgroup.Sender, answer *wire.ReadIndexResponse) {
 	now, denied := c.host.Mono(), answer.Denied
-	var out outcome
+	out := newOutcome()
 	c.mu.Lock()
 	if rd := c.rounds[answer.Round]; rd.store == from.Store {
 		delete(c.rounds, answer.Round)
 		prefetchMembers(rd.reads)
-		out.confirmed = rd.reads[:0]
 		allCounted := true
 		for position, read := range rd.reads {
 			word := from
@@ -297,24 +311,28 @@ func (c *Confirmer) TakeAnswer(from raftgroup.Sender, answer *wire.ReadIndexResp
 				denied, word.Incarnation = denied[1:], 0
 			}
 			counted := out.count(read, word)
-			if allCounted = allCounted && counted; !counted && !read.settled {
+			if allCounted = allCounted && counted; !counted && !read.settled() {
 				c.doubted, out.suspects = append(c.doubted, read), append(out.suspects, read.Replica)
-				c.chaseSoon(now, &out)
+				c.chaseSoon(now, out)
 			}
 		}
 		v := c.voter(from.Store)
+		clear(rd.reads)
+		if cap(rd.reads) <= keptReads {
+			v.spare = rd.reads[:0]
+		}
 		if v.owesSince = rd.at; v.round == answer.Round {
 			v.round = 0
 		}
 		if len(out.confirmed) > 0 {
 			v.wonAt = now
 		}
-		if c.ask(v, now, &out); !allCounted {
-			c.askAll(now, &out)
+		if c.ask(v, now, out); !allCounted {
+			c.askAll(now, out)
 		}
 	}
 	c.mu.Unlock()
-	c.carryOut(&out)
+	c.carryOut(out)
 }
 
 // askAll turns to every voter that has reads waiting, and forgets those long unused.
@@ -330,7 +348,7 @@ func (c *Confirmer) askAll(now time.Duration, out *outcome) {
 
 // Expire gives up on old rounds, and asks about the reads that one held back.
 func (c *Confirmer) Expire(now time.Duration) {
-	var out outcome
+	out := newOutcome()
 	c.mu.Lock()
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
 		if rd := c.rounds[id]; now >= rd.at+roundTimeout+c.env.Peers.Slack(rd.store) {
@@ -338,21 +356,21 @@ func (c *Confirmer) Expire(now time.Duration) {
 			out.giveUp(rd.store, rd.reads)
 		}
 	}
-	c.askAll(now, &out)
+	c.askAll(now, out)
 	c.mu.Unlock()
-	c.carryOut(&out)
+	c.carryOut(out)
 }
 
 // Chase asks about the reads that count on a voter that may have stalled, since
 // no later read may come to do so. It returns the earlier of next and its own next time.
 func (c *Confirmer) Chase(now, next time.Duration) time.Duration {
-	var out outcome
+	out := newOutcome()
 	c.mu.Lock()
 	if c.chaseAt != 0 && now >= c.chaseAt {
 		c.chaseAt = 0
 		for _, store := range slices.Sorted(maps.Keys(c.voters)) {
 			v := c.voters[store]
-			if c.ask(v, now, &out); len(v.gathered) > 0 {
+			if c.ask(v, now, out); len(v.gathered) > 0 {
 				c.chaseAt = now + ChaseEvery
 			}
 		}
@@ -364,13 +382,13 @@ func (c *Confirmer) Chase(now, next time.Duration) time.Duration {
 		next = min(next, c.chaseAt)
 	}
 	c.mu.Unlock()
-	c.carryOut(&out)
+	c.carryOut(out)
 	return next
 }
 
 // Abandon refuses every read that awaits confirmation.
 func (c *Confirmer) Abandon() {
-	var out outcome
+	out := newOutcome()
 	c.mu.Lock()
 	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
 		out.giveUp(c.rounds[id].store, c.rounds[id].reads)
@@ -382,7 +400,7 @@ func (c *Confirmer) Abandon() {
 	clear(c.voters)
 	c.doubted = nil
 	c.mu.Unlock()
-	c.carryOut(&out)
+	c.carryOut(out)
 }
 
 // Held returns the bytes of the larger responses that await confirmation, and their limit.

@@ -87,3 +87,25 @@ func TestClosingRefusesTheReadsThatAwaitConfirmation(t *testing.T) {
 		}
 	}
 }
+
+// The second read lies in the memory of the first, which a slow voter's round still lists.
+func TestLateAnswerAboutASettledReadConfirmsNoOther(t *testing.T) {
+	c, s := leaderWithKey(t)
+	var late *wire.Batch
+	c.tap = func(b *wire.Batch) {
+		if b.ReadIndexResponse != nil && late == nil {
+			late, b.ReadIndexResponse = b.CloneVT(), nil
+		}
+	}
+	first := currentRead(s)
+	c.runTasks()
+	if len(*first) != 1 || late == nil {
+		t.Fatalf("the first read got %v, and the answer that was held back is %v", *first, late)
+	}
+	c.tap = func(b *wire.Batch) { b.ReadIndexRequest = nil } // no later question arrives
+	second := currentRead(s)
+	s.Receive(late)
+	if c.runTasks(); len(*first) != 1 || len(*second) != 0 {
+		t.Errorf("got %v and %v", *first, *second)
+	}
+}
