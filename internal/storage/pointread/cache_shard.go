@@ -21,6 +21,7 @@ type shard struct {
 	lap, released uint64
 	shortened     uint64 // the number of the lap in which that length was set
 	prepared      uint64 // how much of the ring has been faulted in
+	usedBefore    uint64 // how much had been used when that was last looked at
 	buckets       []bucket
 	_             [cacheLine]byte // keeps the next shard's lock off this cache line
 }
