@@ -135,7 +135,7 @@ func (c *Config) complete() error {
 	}
 	if c.Workers == 0 {
 		// They must keep up while a peer is away, and this node leads half as much again (journal/decisions/steady-tail.md).
-		c.Workers = min(max(cores/2, cores-2, 1), 8)
+		c.Workers = min(max(cores*3/4, cores-2, 1), 8)
 	}
 	if c.FS == nil {
 		c.FS = pacedelete.New()
