@@ -119,7 +119,7 @@ func (e *Elector) Wanted() bool {
 		e.clock.WakeAt(e.campaignAt)
 	}
 	e.ProbeLeader()
-	return e.lead != 0 && (!e.putOff() || e.trustsLeader())
+	return e.lead != 0 && !e.leaderFailed()
 }
 
 func (e *Elector) watchLeader() {
@@ -154,7 +154,7 @@ func (e *Elector) ProbeLeader() {
 	if e.lead == 0 || e.leads() {
 		return
 	}
-	if e.putOff() {
+	if e.leaderFailed() { // the news of that may be waiting behind thousands of other ranges
 		e.clock.WakeIn(0)
 	}
 	e.asked = true
@@ -203,9 +203,12 @@ func (e *Elector) AskToAdvance(to int64) {
 }
 
 func (e *Elector) forgetLeader() {
-	deferred := e.deferred
+	deferred, unrivaled := e.deferred, e.putOff() && e.deferred == nil // the other voters wait for their turns
 	e.takeRole(0)
 	e.election = election{campaignAt: e.clock.Now() + e.stagger()}
+	if unrivaled {
+		e.campaignAt = e.clock.Now() + e.reluctance(e.tally.ReachableVoters())
+	}
 	e.clock.WakeAt(e.campaignAt)
 	if deferred != nil {
 		e.stepPreVoteRequest(deferred.from, deferred.Message)
@@ -217,17 +220,26 @@ func (e *Elector) forgetLeader() {
 func (e *Elector) stagger() time.Duration {
 	voters := e.tally.ReachableVoters()
 	wait := time.Duration(e.clock.Rand().Int64N(int64(campaignStagger/3 + e.rushUnlessWanted())))
-	self, _ := e.env.Cluster().Store(e.env.Store)
-	if self.Draining || self.Leaving || e.config.state.HasDiverged(e.id) || e.env.Space() != storeenv.Ample {
-		return wait + 2*CampaignRetry
-	}
-	if e.env.Peers.Pace(e.env.Store).Shed == 1 {
-		return wait + time.Duration(len(voters))*campaignStagger
+	if reluctance := e.reluctance(voters); reluctance > 0 {
+		return wait + reluctance
 	}
 	if i := slices.Index(voters, e.env.Store); i >= 0 {
 		wait += time.Duration((uint64(i)+e.rangeID)%uint64(len(voters))) * campaignStagger
 	}
 	return wait
+}
+
+// reluctance is how long a replica that would make a poor leader leaves the other voters to campaign.
+func (e *Elector) reluctance(voters []uint64) time.Duration {
+	self, _ := e.env.Cluster().Store(e.env.Store)
+	quick := func(store uint64) bool { return e.env.Peers.Pace(store).Shed < 1 }
+	switch {
+	case self.Draining || self.Leaving || e.config.state.HasDiverged(e.id) || e.env.Space() != storeenv.Ample:
+		return 2 * CampaignRetry
+	case !quick(e.env.Store) && slices.ContainsFunc(voters, quick):
+		return time.Duration(len(voters)) * campaignStagger
+	}
+	return 0
 }
 
 func (e *Elector) campaignBackoff() time.Duration {

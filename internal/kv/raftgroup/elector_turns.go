@@ -16,10 +16,14 @@ const lateTurn = 200 * time.Millisecond
 
 func (e *Elector) putOff() bool { return e.turnsTake != 0 }
 
+func (e *Elector) leaderFailed() bool {
+	store := e.config.storeOf(e.lead)
+	return e.leaderEnded || store != 0 && e.env.Peers.Health(store) == peers.Silent
+}
+
 // awaitsTurn reports whether to keep, for now, a leader that the replica no longer trusts.
 func (e *Elector) awaitsTurn() bool {
-	failed := e.leaderEnded || e.env.Peers.Health(e.config.storeOf(e.lead)) == peers.Silent
-	if !failed || e.asked || e.log.lastIndex() > e.log.meta.Commit {
+	if !e.leaderFailed() || e.asked || e.log.lastIndex() > e.log.meta.Commit {
 		return false
 	}
 	switch {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/internal/base/keys"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
@@ -14,8 +15,10 @@ type inbox struct {
 	// durable is the worker's writes that have become so.
 	durable []*logWrite
 	// bulk is visits, which come by the thousand. A few are made in each round.
-	bulk     []visit
-	messages []delivery
+	bulk []visit
+	// peerChanges are for all the worker's replicas.
+	peerChanges []peers.Change
+	messages    []delivery
 	// limited is the calls that must wait for their turns.
 	calls, limited []assignedCall
 	// bytes is the size of the log entries in messages, and acks counts the frames among them that only acknowledge.
@@ -49,6 +52,26 @@ func hastenFailovers(s *Store, span keys.Span) bool {
 		s.visit(waiting, func(r *replica.Replica) { r.Raft().Elector().Hasten() })
 	}
 	return len(waiting) > 0
+}
+
+// passOnPeerChanges visits each replica once for all the changes that have come while the worker was busy with other visits.
+// A zone takes many peers with it, and a visit for each would cost peers times replicas.
+func (w *worker) passOnPeerChanges() {
+	if len(w.peerChanges) == 0 || len(w.bulk) >= maxBulk {
+		return
+	}
+	changes := w.peerChanges
+	w.peerChanges = nil
+	tell := func(r *replica.Replica) {
+		for _, c := range changes {
+			r.PeerChanged(c)
+		}
+	}
+	for _, r := range w.store.index.all() {
+		if w.store.workerOf(r.RangeID()) == w {
+			w.bulk = append(w.bulk, visit{r, tell})
+		}
+	}
 }
 
 // visit has the worker of each of some replicas call do, in no hurry.

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
+	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/replica"
 )
 
 // promptly is a few rounds, and much less than any timer.
@@ -67,5 +70,23 @@ func TestFollowerIsWokenByASyncOfWhatIsCommitted(t *testing.T) {
 	}
 	if release(); !c.runUntil(promptly, func() bool { return slow.index.get(1).Raft().Applied().Index > before }) {
 		t.Error("it waits for a timer")
+	}
+}
+
+func TestChangesInManyPeersShareTheirVisits(t *testing.T) {
+	c := newStepped(t)
+	s := c.stores[0]
+	w := s.workerOf(1)
+	s.visit(slices.Repeat(s.index.all(), 2*maxBulk), func(*replica.Replica) {})
+	w.run() // which leaves as many visits as a round takes
+	for i := range uint64(3 * maxBulk) {
+		s.announce(peers.Change{Store: 100 + i})
+	}
+	rounds := 0
+	for ; rounds == 0 || len(w.bulk)+len(w.peerChanges) > 0; rounds++ {
+		w.run()
+	}
+	if rounds != 2 {
+		t.Errorf("the visits took %d rounds", rounds)
 	}
 }

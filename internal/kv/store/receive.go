@@ -119,7 +119,9 @@ func (s *Store) announce(c peers.Change) {
 	if c.Health == peers.Silent || c.Restarted {
 		s.control.Post(func() { s.control.lost(c.Store) })
 	}
-	s.visitAll(func(r *replica.Replica) { r.PeerChanged(c) })
+	for _, w := range s.workers {
+		w.scheduler.deposit(func(in *inbox) { in.peerChanges = append(in.peerChanges, c) })
+	}
 }
 
 // visitAll has each replica's worker call do.

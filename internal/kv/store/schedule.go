@@ -85,7 +85,7 @@ func (s *scheduler) wake() { s.runtime.Wake(s.loop) }
 
 func (s *scheduler) wanted() bool {
 	in := &s.inbox
-	return len(in.posts)+len(in.bulk)+len(in.calls)+len(in.limited) > 0 || len(in.messages) > in.acks ||
+	return len(in.posts)+len(in.bulk)+len(in.peerChanges)+len(in.calls)+len(in.limited) > 0 || len(in.messages) > in.acks ||
 		s.awaited.log && len(in.durable) > 0 || s.awaited.acks && in.acks > 0
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
+	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
@@ -47,6 +48,8 @@ type worker struct {
 	replays   replays
 	turns     turns
 	commits   commits
+	// peerChanges have yet to be put among the visits.
+	peerChanges []peers.Change
 
 	ahead    mvcc.Lookahead
 	replies  admission.Replies
@@ -146,6 +149,11 @@ func (w *worker) takeInputs() time.Duration {
 	for _, post := range in.posts {
 		post()
 	}
+	w.passOnPeerChanges()
+	for _, c := range in.peerChanges {
+		w.peerChanges = append(w.peerChanges, c)
+		w.passOnPeerChanges()
+	}
 	w.bulk = append(w.bulk, in.bulk...)
 	visits := w.bulk[:min(len(w.bulk), maxBulk)]
 	eachPrefetched(visits, func(v visit) *replica.Replica { return v.replica }, func(v visit) { v.do(v.replica) })
@@ -192,7 +200,7 @@ func (w *worker) flush() {
 
 func (w *worker) nextRound() time.Duration {
 	next := w.scheduler.nextRound(w.now + time.Hour)
-	if len(w.bulk)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() || w.links.unflushed {
+	if len(w.bulk)+len(w.peerChanges)+len(w.scheduled)+len(w.outbox)+len(w.resubmits)+len(w.exclusive) > 0 || w.hasLogWork() || w.links.unflushed {
 		return w.now
 	}
 	if len(w.replays.line) > 0 {

@@ -28,7 +28,7 @@ func TestShortAbsenceCostsIdleRangesNoElection(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			s := idleAmongMany(t, 5*time.Minute)
 			before := elections(s)
-			do(t, s, fault, "run 5s", "begin W on B put c 1", "begin X on C get d", "run 500ms", "answered W", "answered X")
+			do(t, s, fault, "run 5s", "begin W on B put c 1", "begin X on C get d", "run 40ms", "answered W", "answered X")
 			do(t, s, "run 10s", "release F", "run 3m", "put e 1")
 			if held := elections(s) - before; held != 2 || ledBy(s.Nodes[0]) != idleRanges-2 {
 				t.Errorf("two ranges were wanted, yet there were %d elections, and A leads %d", held, ledBy(s.Nodes[0]))

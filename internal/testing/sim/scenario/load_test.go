@@ -83,3 +83,21 @@ func TestNodeThatKeepsStallingGetsNoLeadersUntilItStops(t *testing.T) {
 		t.Errorf("it led %d ranges, and has got %d back", led, leaders(sick))
 	}
 }
+
+func TestAvoidedStoresElectAtOnceIfNoOtherCan(t *testing.T) {
+	s := busyCluster(t, 3)
+	for turn := range 4 {
+		paused := s.Nodes[turn%2].Pause()
+		s.RunFor(2 * time.Second)
+		paused.Release()
+		s.RunFor(6 * time.Second)
+	}
+	if !s.Nodes[0].Store().Slow() || !s.Nodes[1].Store().Slow() {
+		t.Fatal("A and B are not both avoided")
+	}
+	before, lost := leaders(s.Nodes[:2]), leaders(s.Nodes[2:])
+	s.Nodes[2].Crash(sim.Kill)
+	if s.RunFor(100 * time.Millisecond); lost == 0 || leaders(s.Nodes[:2]) < before+lost {
+		t.Errorf("of %d leaders, %d have been replaced", lost, leaders(s.Nodes[:2])-before)
+	}
+}
