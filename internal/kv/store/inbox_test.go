@@ -76,6 +76,7 @@ func TestFollowerIsWokenByASyncOfWhatIsCommitted(t *testing.T) {
 func TestChangesInManyPeersShareTheirVisits(t *testing.T) {
 	c := newStepped(t)
 	s := c.stores[0]
+	s.env.NoteReplicas(5000)
 	w := s.workerOf(1)
 	s.visit(slices.Repeat(s.index.all(), 2*maxBulk), func(*replica.Replica) {})
 	w.run() // which leaves as many visits as a round takes

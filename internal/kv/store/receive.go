@@ -119,6 +119,10 @@ func (s *Store) announce(c peers.Change) {
 	if c.Health == peers.Silent || c.Restarted {
 		s.control.Post(func() { s.control.lost(c.Store) })
 	}
+	if !s.env.HasManyReplicas() { // some workers may have none, and need not wake
+		s.visitAll(func(r *replica.Replica) { r.PeerChanged(c) })
+		return
+	}
 	for _, w := range s.workers {
 		w.scheduler.deposit(func(in *inbox) { in.peerChanges = append(in.peerChanges, c) })
 	}

@@ -149,12 +149,8 @@ func (w *worker) takeInputs() time.Duration {
 	for _, post := range in.posts {
 		post()
 	}
+	w.bulk, w.peerChanges = append(w.bulk, in.bulk...), append(w.peerChanges, in.peerChanges...)
 	w.passOnPeerChanges()
-	for _, c := range in.peerChanges {
-		w.peerChanges = append(w.peerChanges, c)
-		w.passOnPeerChanges()
-	}
-	w.bulk = append(w.bulk, in.bulk...)
 	visits := w.bulk[:min(len(w.bulk), maxBulk)]
 	eachPrefetched(visits, func(v visit) *replica.Replica { return v.replica }, func(v visit) { v.do(v.replica) })
 	clear(visits)

@@ -85,19 +85,22 @@ func TestNodeThatKeepsStallingGetsNoLeadersUntilItStops(t *testing.T) {
 }
 
 func TestAvoidedStoresElectAtOnceIfNoOtherCan(t *testing.T) {
-	s := busyCluster(t, 3)
-	for turn := range 4 {
-		paused := s.Nodes[turn%2].Pause()
-		s.RunFor(2 * time.Second)
-		paused.Release()
-		s.RunFor(6 * time.Second)
+	t.Parallel()
+	config := Config()
+	config.Still = false
+	s := start(t, config)
+	for _, node := range "ABABAB" {
+		if !s.Nodes[node-'A'].Store().Slow() {
+			do(t, s, fmt.Sprintf("transfer a %c", node), "run 1s", fmt.Sprintf("pause P %c", node), "run 2s", "release P", "run 3s")
+		}
 	}
-	if !s.Nodes[0].Store().Slow() || !s.Nodes[1].Store().Slow() {
-		t.Fatal("A and B are not both avoided")
+	if !s.Nodes[0].Store().Slow() || !s.Nodes[1].Store().Slow() || ledBy(s.Nodes[2]) != 1 {
+		t.Fatalf("A and B are not both avoided, or C does not lead:\n%s", do(t, s, "status"))
 	}
-	before, lost := leaders(s.Nodes[:2]), leaders(s.Nodes[2:])
-	s.Nodes[2].Crash(sim.Kill)
-	if s.RunFor(100 * time.Millisecond); lost == 0 || leaders(s.Nodes[:2]) < before+lost {
-		t.Errorf("of %d leaders, %d have been replaced", lost, leaders(s.Nodes[:2])-before)
+	do(t, s, "pause P C")
+	s.RunUntil(5*time.Second, func() bool { return len(s.Nodes[0].Store().Missed())+len(s.Nodes[1].Store().Missed()) == 2 })
+	do(t, s, "run 100ms")
+	if ledBy(s.Nodes[:2]...) != 1 {
+		t.Error("each has left the campaign to the other")
 	}
 }
