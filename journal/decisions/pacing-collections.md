@@ -31,3 +31,20 @@ With as many cores as the workers, collections outrun any writes that processors
 
 It uses the ration that a snapshot has, so no write waits for more than 3 s, and transactions are slowed too.
 Only the leader's own collection counts. A follower whose collections are slow gives them its cores, and so falls behind with its log, which is bounded.
+
+## What it gains
+
+The outside test had one node with `node.memory=1GiB`, 300,000 keys, and both settings at 10 s. One client kept 2,000 writes with request IDs in flight. The cores were shared, so the rates differ.
+
+| | writes a second | what the ranges store, over what the sizing guide gives |
+| --- | --- | --- |
+| before, for 300 s | 58,000 | rising in a line, with 1,369 MiB of history at the end |
+| after, for 120 s | 85,000 to 117,000 | 1.05, 1.23, 1.25, 1.18, 1.31, 1.27 |
+SOAK
+
+The ration has been seen only in its test, where the collections are made to stand still. The main job's write p99 [did not suffer](gentle-upkeep.md#the-whole-job).
+
+## What it does not do
+
+The main job's cold ranges gain a quarter of their size only after many minutes, so most are first collected after five times `history.keep`. **By that rule its history rises for up to ten minutes**, and only then levels.
+Collecting them every two minutes would take half a core of each node, by calculation.

@@ -89,6 +89,8 @@ type gathering struct {
 	// chosen is the files that the last tally found worth emptying, and are not empty yet. The first round of them are being emptied.
 	chosen []*usage
 	round  int
+	// moves is the memory of the last piece, for as long as more are to come.
+	moves buffer.Changes
 }
 
 // noteDeleted comes before the deletion is committed, so that a step which has that has this too.
@@ -176,7 +178,7 @@ func (g *gathering) runIfDue(ctx context.Context, written int64) error {
 		}
 	}
 	if u == leastUrge && g.untallied(u) < enough/2 { // the log's syncs would wait behind a burst of copying or deleting
-		_, err := g.emptyNext(ctx, new(buffer.Changes), 2*g.e.opts.valueFileBytes())
+		_, err := g.emptyNext(ctx, 2*g.e.opts.valueFileBytes())
 		return err
 	}
 	return g.emptyChosen(ctx)
@@ -262,16 +264,16 @@ func (g *gathering) chosenDead() (dead int64) {
 
 // emptyChosen goes on for as long as it takes nothing that compactions need. The next Reclaim does the rest.
 func (g *gathering) emptyChosen(ctx context.Context) (err error) {
-	var moves buffer.Changes
 	for more := true; more; {
-		more, err = g.emptyNext(ctx, &moves, math.MaxInt64)
+		more, err = g.emptyNext(ctx, math.MaxInt64)
 	}
 	return err
 }
 
 // emptyNext moves one piece, or drops about so many bytes of files that are wholly dead. It reports whether it could.
-func (g *gathering) emptyNext(ctx context.Context, scratch *buffer.Changes, dropBytes int64) (bool, error) {
+func (g *gathering) emptyNext(ctx context.Context, dropBytes int64) (bool, error) {
 	if len(g.chosen) == 0 || g.chosen[0].live > 0 && !g.mayCopy() {
+		g.moves = buffer.Changes{}
 		return false, nil
 	}
 	files := g.chosen
@@ -284,7 +286,7 @@ func (g *gathering) emptyNext(ctx context.Context, scratch *buffer.Changes, drop
 		g.e.space.ballast.needed.Store(true)
 		return false, nil
 	}
-	err := g.emptyPiece(ctx, scratch)
+	err := g.emptyPiece(ctx, &g.moves)
 	if err != nil {
 		g.round = 0
 	}
