@@ -40,8 +40,9 @@ The outside test had one node with `node.memory=1GiB`, 300,000 keys, and both se
 | --- | --- | --- |
 | before, for 300 s | 58,000 | rising in a line, with 1,369 MiB of history at the end |
 | after, for 120 s | 85,000 to 117,000 | 1.05, 1.23, 1.25, 1.18, 1.31, 1.27 |
-SOAK
+| after, for 600 s, on very crowded cores | 21,000 to 63,000 | 1.14 to 1.45 from the first minute on, and 1.72 once before |
 
+The engine's files were level too, but at 0.8 to 1.4 GiB. Half of that was tables that awaited compaction, and a quarter dead values.
 The ration has been seen only in its test, where the collections are made to stand still. The main job's write p99 [did not suffer](gentle-upkeep.md#the-whole-job).
 
 ## What it does not do

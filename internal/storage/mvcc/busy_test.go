@@ -66,13 +66,15 @@ func TestBusyStoreFreesDeadValuesALittleAtATime(t *testing.T) {
 	}
 }
 
-// The deletions are too few to fill their level, and the writes land elsewhere, so Pebble has no reason to compact.
+// The writes land elsewhere, so Pebble stops compacting once the deletions no longer fill their level.
 func TestBusyStoreCompactsWhatWasCollectedElsewhere(t *testing.T) {
 	t.Parallel()
 	const n, size = 4000, 2000
 	e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 1 << 20, ValuesInTables: inTables}))
 	defer e.Close()
 	putNoise(t, e, n, 1, 1, size)
+	onDisk := func() uint64 { return must(e.db.EstimateDiskUsage(storedSpan(span("k", "l")))) }
+	equal(t, onDisk() > n*size, true)
 	b := e.NewBatch()
 	for i := range n {
 		check(t, b.Put(numbered("k", i), Version{Timestamp: 2, Created: 1, Count: 2, Value: noise(i, 2, size/20)}))
@@ -83,8 +85,6 @@ func TestBusyStoreCompactsWhatWasCollectedElsewhere(t *testing.T) {
 	for e.db.Metrics().Table.PendingStatsCollectionCount > 0 {
 		runtime.Gosched()
 	}
-	onDisk := func() uint64 { return must(e.db.EstimateDiskUsage(storedSpan(span("k", "l")))) }
-	equal(t, onDisk() > n*size, true)
 	for call := range 2 * bloatedWaits {
 		reclaimBusily(t, e, call)
 	}
