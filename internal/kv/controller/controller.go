@@ -85,6 +85,9 @@ type Range interface {
 	// halveLive is true when the search starts, and otherwise all that it stores. It reports a
 	// nil split if there is no such key, and generation 0 if it could not look.
 	FindSplit(halveLive func() bool, report func(found *wire.Split, generation uint64))
+	// DefersMuch reports whether the engine would be slow to make the range's data durable. MakeDurable does that, and then reconciles the range.
+	DefersMuch() bool
+	MakeDurable(done func())
 
 	// Fenced reports whether a scan is holding the range still.
 	Fenced() bool

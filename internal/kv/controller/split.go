@@ -28,6 +28,8 @@ type Splitter struct {
 	open   map[uint64]openSplit
 	// waitsSince is when a split first waited for a voter that still lacks the range, or 0.
 	waitsSince time.Duration
+	// preparing is set while the range's data is made durable for a split, and prepared from then until that is proposed.
+	preparing, prepared bool
 }
 
 // splitSearch is the leader's search for the key that halves the range.
@@ -119,14 +121,34 @@ func (sp *Splitter) propose() bool {
 			return s.running
 		}
 		split = &wire.Split{Key: key, LeftBytes: sp.ctl.data().LiveBytes / 2}
+		s.found, s.generation = split, sp.ctl.desc().Generation // the meter gives it only once
+	}
+	if sp.prepare(); sp.preparing {
+		return true
 	}
 	var ok bool
 	if split.Right, ok = sp.ctl.host.NextRangeID(); ok {
+		sp.prepared = false
 		sp.ctl.propose(&wire.Change{Generation: sp.ctl.desc().Generation, Split: split})
 	} else {
 		sp.ctl.ReconcileIn(retryAtOnce)
 	}
 	return true
+}
+
+// prepare has the voters make the range's data durable while it still serves. The right half would otherwise wait for that (R18).
+func (sp *Splitter) prepare() {
+	ctl := sp.ctl
+	if sp.preparing || sp.prepared || !ctl.replica.DefersMuch() {
+		return
+	}
+	for _, store := range ctl.desc().Voters() {
+		if store != ctl.env.Store {
+			ctl.tell(store, ctl.desc().Id, &wire.Control{SplitSoon: true})
+		}
+	}
+	sp.preparing = true
+	ctl.replica.MakeDurable(func() { sp.preparing, sp.prepared = false, true })
 }
 
 func (sp *Splitter) takeSearch(found *wire.Split, generation uint64) {

@@ -70,6 +70,9 @@ func (c forController) FindSplit(halveLive func() bool, report func(*wire.Split,
 	c.r.host.Background(storeenv.Urgent, func() storeenv.Job { return c.r.startSplitSearch(halveLive(), report) })
 }
 
+func (c forController) DefersMuch() bool        { return c.r.env.Engine.DefersMuch(c.r.machine.Track) }
+func (c forController) MakeDurable(done func()) { c.r.makeDurable(done) }
+
 // forConsistency is the replica as consistency.Owner, which documents the methods.
 type forConsistency struct{ r *Replica }
 

@@ -28,6 +28,8 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 		r.raft.TakeSurveyAnswer(c.Origin, c.SurveyAnswer)
 	case c.FrozenQuestion != nil:
 		r.reportFrozen(c.Origin)
+	case c.SplitSoon && r.gate.State().HasData():
+		r.makeDurable(func() {})
 	case r.checker.Step(c), r.handover.Step(c):
 	case r.raft.Serving(), (c.CopyKept != 0 || c.SourcesAnswer != nil) && r.raft.Leads(): // it may be unable to serve until it has sent a snapshot
 		r.leading.Step(c)

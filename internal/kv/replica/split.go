@@ -7,6 +7,16 @@ import (
 	"github.com/seamkv/seam/internal/storage/mvcc"
 )
 
+// makeDurable ends the deferral of all that the replica has applied.
+func (r *Replica) makeDurable(done func()) {
+	r.env.Engine.Undefer(r.machine.Track)
+	r.host.AfterSync(func() {
+		if done(); r.raft.Leads() {
+			r.leading.ReconcileNow()
+		}
+	})
+}
+
 // applySplit hands part of the replica's keys to the right half. No data moves.
 // rangestate/split.go has the protocol.
 func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int64, owners Owners) error {

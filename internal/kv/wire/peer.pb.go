@@ -1060,6 +1060,8 @@ type Control struct {
 	FreezeRefused *Attempt `protobuf:"bytes,12,opt,name=freeze_refused,json=freezeRefused,proto3" json:"freeze_refused,omitempty"`
 	// To the first range's leader: grant range IDs to this boot of the origin.
 	IdsWanted uint64 `protobuf:"fixed64,13,opt,name=ids_wanted,json=idsWanted,proto3" json:"ids_wanted,omitempty"`
+	// From the leader to the voters: a split will soon need the range's data to be durable. It may be ignored.
+	SplitSoon bool `protobuf:"varint,82,opt,name=split_soon,json=splitSoon,proto3" json:"split_soon,omitempty"`
 	// From the leader to each replica, and its answer.
 	DigestQuestion *Digest `protobuf:"bytes,20,opt,name=digest_question,json=digestQuestion,proto3" json:"digest_question,omitempty"`
 	DigestAnswer   *Digest `protobuf:"bytes,21,opt,name=digest_answer,json=digestAnswer,proto3" json:"digest_answer,omitempty"`
@@ -1205,6 +1207,13 @@ func (x *Control) GetIdsWanted() uint64 {
 		return x.IdsWanted
 	}
 	return 0
+}
+
+func (x *Control) GetSplitSoon() bool {
+	if x != nil {
+		return x.SplitSoon
+	}
+	return false
 }
 
 func (x *Control) GetDigestQuestion() *Digest {
@@ -2322,7 +2331,7 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\alearner\x18\x1e \x01(\bR\alearner\"\x88\v\n" +
+	"\alearner\x18\x1e \x01(\bR\alearner\"\xa7\v\n" +
 	"\aControl\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\"\n" +
 	"\x04news\x18\x02 \x01(\v2\x0e.seam.v1.RouteR\x04news\x12=\n" +
@@ -2338,7 +2347,9 @@ const file_internal_kv_wire_peer_proto_rawDesc = "" +
 	"\x06frozen\x18\v \x01(\v2\x15.seam.wire.v1.AttemptR\x06frozen\x12<\n" +
 	"\x0efreeze_refused\x18\f \x01(\v2\x15.seam.wire.v1.AttemptR\rfreezeRefused\x12\x1d\n" +
 	"\n" +
-	"ids_wanted\x18\r \x01(\x06R\tidsWanted\x12=\n" +
+	"ids_wanted\x18\r \x01(\x06R\tidsWanted\x12\x1d\n" +
+	"\n" +
+	"split_soon\x18R \x01(\bR\tsplitSoon\x12=\n" +
 	"\x0fdigest_question\x18\x14 \x01(\v2\x14.seam.wire.v1.DigestR\x0edigestQuestion\x129\n" +
 	"\rdigest_answer\x18\x15 \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAnswer\x129\n" +
 	"\rdigest_agreed\x18< \x01(\v2\x14.seam.wire.v1.DigestR\fdigestAgreed\x12\x1b\n" +

@@ -244,6 +244,7 @@ func (m *Control) CloneVT() *Control {
 	r.Frozen = m.Frozen.CloneVT()
 	r.FreezeRefused = m.FreezeRefused.CloneVT()
 	r.IdsWanted = m.IdsWanted
+	r.SplitSoon = m.SplitSoon
 	r.DigestQuestion = m.DigestQuestion.CloneVT()
 	r.DigestAnswer = m.DigestAnswer.CloneVT()
 	r.DigestAgreed = m.DigestAgreed.CloneVT()
@@ -1034,6 +1035,9 @@ func (this *Control) EqualVT(that *Control) bool {
 		return false
 	}
 	if !this.Difference.EqualVT(that.Difference) {
+		return false
+	}
+	if this.SplitSoon != that.SplitSoon {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2281,6 +2285,18 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SplitSoon {
+		i--
+		if m.SplitSoon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Difference != nil {
 		size, err := m.Difference.MarshalToSizedBufferVT(dAtA[:i])
@@ -3881,6 +3897,9 @@ func (m *Control) SizeVT() (n int) {
 	if m.Difference != nil {
 		l = m.Difference.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SplitSoon {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7154,6 +7173,26 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitSoon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SplitSoon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12265,6 +12304,26 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitSoon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SplitSoon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -128,6 +128,23 @@ type tracks struct {
 // maxDeferred bounds what one track may leave to pack at once, when a split or a merge is waiting.
 func (o Options) maxDeferred() int { return int(o.MemTableBytes / 16) }
 
+// DefersMuch reports whether packing a track's changes may take longer than a sync does by itself.
+func (e *Engine) DefersMuch(t *Track) bool {
+	w := &e.behind
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return t.size > 2*packBytes || t.last != 0 && w.sealed > 0 // its size leaves out the sealed buffers
+}
+
+// Undefer has the next SyncUndeferred make durable all that a track has so far.
+func (e *Engine) Undefer(t *Track) {
+	w := &e.behind
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.undefer(w.filling(), t)
+	w.publish(w.filling())
+}
+
 func (ts *tracks) addSection(b *buffer.Buffer, cs *buffer.Changes, from int, s *section, maxDeferred int) {
 	t := s.track
 	if !t.known {
