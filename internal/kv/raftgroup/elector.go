@@ -39,7 +39,9 @@ func (e *Elector) init(w *wiring, log *Log, config *Config, tally *Tally, replic
 }
 
 // begin starts a run of Raft. A campaign follows after the delay, if no leader has spoken.
-func (e *Elector) begin(campaignDelay time.Duration) { e.campaignAt = e.clock.Now() + campaignDelay }
+func (e *Elector) begin(campaignDelay time.Duration) {
+	e.campaignAt, e.first = e.clock.Now()+campaignDelay, campaignDelay == 0 && e.config.state.GetParent() != 0
+}
 
 func (e *Elector) end() {
 	e.endWaitForTurn()

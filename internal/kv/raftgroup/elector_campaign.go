@@ -7,6 +7,7 @@ import (
 
 	"github.com/seamkv/seam/internal/cluster/quorum"
 	"github.com/seamkv/seam/internal/kv/peers"
+	"github.com/seamkv/seam/internal/kv/rangestate"
 	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
@@ -50,6 +51,8 @@ type election struct {
 
 	campaignAt time.Duration
 	campaigns  int
+	// first is set for the one replica of a split's right half that campaigns at once.
+	first bool
 	// wanted is set once a caller has asked for a leader.
 	wanted bool
 	// unsureSince is when awaitsTime first put one off.
@@ -270,7 +273,10 @@ func (e *Elector) campaign() {
 	switch {
 	case !e.config.votes() || !e.tally.quorumReachable(&e.ballots):
 		e.pokeMembers()
-	case e.config.mayCampaign() && !e.awaitsTime():
+	case !e.config.mayCampaign() || e.awaitsTime():
+	case e.first && e.log.meta.Term == rangestate.Origin.Term: // no leader has an earlier term than the next, so none is deposed
+		e.seekVotes()
+	default:
 		e.seekPreVotes()
 	}
 }
