@@ -133,7 +133,7 @@ func (e *Engine) DefersMuch(t *Track) bool {
 	w := &e.behind
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return t.size > 2*packBytes || t.last != 0 && w.sealed > 0 // its size leaves out the sealed buffers
+	return t.size > e.opts.maxDeferred()/64 || t.last != 0 && w.sealed > 0 // its size leaves out the sealed buffers
 }
 
 // Undefer has the next SyncUndeferred make durable all that a track has so far.
