@@ -67,7 +67,7 @@ func flush(e *Engine) error { return errors.Join(e.flush(), e.db.Flush()) }
 
 // drain gives Pebble all that is committed, and does not sync it.
 func (e *Engine) drain() error {
-	e.packs.hasten()
+	e.packs.hasten(e.opts.MemTableBytes / 2)
 	_, err := e.packs.packDue()
 	return errors.Join(err, e.flushSealed())
 }

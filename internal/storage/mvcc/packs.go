@@ -34,6 +34,8 @@ type packs struct {
 
 	// These are as of the last Checkpoint, and the last time that nothing was left deferred.
 	written, flushes, undeferredAt int64
+	// calm counts the last Checkpoints that have found the writes quiet.
+	calm int
 }
 
 func packKey(number, count uint64) []byte {
@@ -42,19 +44,19 @@ func packKey(number, count uint64) []byte {
 
 // Sync makes durable everything that was committed before the call.
 func (e *Engine) Sync() error {
-	e.packs.hasten()
+	e.packs.hasten(e.opts.MemTableBytes / 2)
 	if err := e.flushSealed(); err != nil {
 		return err
 	}
 	return e.SyncUndeferred()
 }
 
-// hasten leaves nothing deferred in the filling buffer. If there is much, a flush costs less than packs.
-func (p *packs) hasten() (sealed bool) {
+// hasten leaves nothing deferred in the filling buffer. If that is more than most bytes, a flush takes the place of packs.
+func (p *packs) hasten(most int64) (sealed bool) {
 	w := &p.e.behind
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if sealed = p.unhastened() > p.e.opts.MemTableBytes/2; sealed {
+	if sealed = p.unhastened() > most; sealed {
 		w.seal(0, 0)
 	} else {
 		w.undeferAll(w.filling())
@@ -72,16 +74,34 @@ func (p *packs) unhastened() int64 {
 // quietCheckpoints is how many it would take to fill a buffer, at a rate of writes that counts as quiet.
 const quietCheckpoints = 64
 
+// What a busy spell has left waits until so many in a row are quiet, or each lull would cost a flush.
+const calmCheckpoints = 6
+
+// quietBytes is the most that is written from one quiet Checkpoint to the next.
+func (o Options) quietBytes() int64 { return max(int64(o.bufferBytes()/quietCheckpoints), 4<<10) }
+
+// maxRoutinePack is the most that a quiet Checkpoint packs. A pack is written in one burst, which the Raft log's syncs wait behind.
+func (o Options) maxRoutinePack() int64 {
+	return min(max(o.quietBytes()*3/2, 1<<20), o.MemTableBytes/2)
+}
+
 // Checkpoint is SyncUndeferred, and is to be called twice a second. It does not let tracks wait for a buffer
 // that fills slowly, or has deferred more than so many bytes. It reports whether Kept may have risen for them all.
 func (e *Engine) Checkpoint(maxDeferred int64) (kept bool, err error) {
 	w, p := &e.behind, &e.packs
 	w.mu.Lock()
-	due := int64(w.written)-p.written <= max(int64(e.opts.bufferBytes()/quietCheckpoints), 4<<10) || e.packs.unhastened() > maxDeferred
+	if p.calm++; int64(w.written)-p.written > e.opts.quietBytes() {
+		p.calm = 0
+	}
+	most := e.opts.maxRoutinePack()
+	due := p.calm > 0 && p.unhastened() <= most || p.calm >= calmCheckpoints
+	if p.unhastened() > maxDeferred { // the logs need the room, and may often
+		due, most = true, e.opts.MemTableBytes/2
+	}
 	kept = due || p.flushes != int64(w.flushes)
 	p.written, p.flushes = int64(w.written), int64(w.flushes)
 	w.mu.Unlock()
-	if due && e.packs.hasten() {
+	if due && p.hasten(most) {
 		e.flushSoon()
 	} else if !due { // a step with no pack still vouches for the caller's log
 		b := e.db.NewBatch()

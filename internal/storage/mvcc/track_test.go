@@ -160,6 +160,26 @@ func TestOnlyQuietOrOverdueTracksAreLogged(t *testing.T) {
 	}
 }
 
+// One pack of all that a burst has left would hold up the Raft log's syncs.
+func TestBurstIsFlushedOnceItIsOverAndNeverPacked(t *testing.T) {
+	e := must(Open(vfs.NewMem(), "db", Options{MemTableBytes: 32 << 20}))
+	defer e.Close()
+	b, tracks := e.NewBatch(), make([]*Track, 200)
+	for i := range tracks {
+		tracks[i] = NewTrack(numbered(string(Progress), i))
+		check(t, b.Put(numbered("k", i), Version{Timestamp: 1, Created: 1, Count: 1, Value: make([]byte, 20<<10)}))
+		b.SetProgress(tracks[i], nil, 1)
+		check(t, b.Commit())
+	}
+	for range 1 + calmCheckpoints {
+		equal(t, tracks[0].Kept(), 0)
+		must(e.Checkpoint(1 << 30))
+	}
+	if logged := e.db.Metrics().WAL.BytesIn; tracks[0].Kept() != 1 || logged > 5000 {
+		t.Errorf("the mark is %d, and %d bytes were logged", tracks[0].Kept(), logged)
+	}
+}
+
 // Enough entries for many leaves, some of them rewritten very often, in several buffers over some tables.
 func TestIteratorAgreesWithAMap(t *testing.T) {
 	rnd, want := rand.New(rand.NewPCG(9, 9)), map[string]string{}
