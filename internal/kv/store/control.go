@@ -124,6 +124,7 @@ func (c *control) tick() {
 		c.announceShed(wasShed)
 	}
 	c.heedCluster()
+	s.scans.turns.tick(s.env.Log.Sequence(), s.env.Engine.Cold())
 	s.confirmer.Expire(c.now)
 	c.receiver.Tick()
 	s.syncer.relieveLog()

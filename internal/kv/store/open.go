@@ -44,6 +44,7 @@ func Open(cfg Config) (*Store, error) {
 		s.env.Logger = slog.New(slog.DiscardHandler)
 	}
 	s.scans.store, s.callFetches.store, s.replicaFetches.store, s.syncer.store, s.logWriter.store = s, s, s, s, s
+	s.scans.turns.places = make(chan struct{}, max(cfg.Workers, 1))
 	s.jobs = [...]jobQueue{
 		storeenv.Idle: {pace: idlePace, slots: 1}, storeenv.Checking: {pace: idlePace, slots: 1},
 		storeenv.Forgetting: {pace: idlePace, slots: 1}, storeenv.Collecting: {pace: idlePace, slots: 1},

@@ -34,6 +34,7 @@ type caller interface{ Caller() any }
 // scanQueue has the scans that wait. Certificates take turns, and so do the streams of each.
 type scanQueue struct {
 	store *Store
+	turns scanTurns
 
 	mu              sync.Mutex
 	running, pinned int
@@ -202,7 +203,10 @@ func (q *scanQueue) scanAfresh(c admission.Call) {
 }
 
 func (q *scanQueue) finishScan(reading replica.Reading) {
-	if err := reading.Finish(); err != nil {
+	turn := scanTurn{scanTurns: &q.turns}
+	reading.OnTurn(turn.next)
+	err := reading.Finish()
+	if turn.end(); err != nil {
 		q.store.failCall(reading.Call, err)
 	} else {
 		r := q.store.beginRouting()

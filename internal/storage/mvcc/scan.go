@@ -14,6 +14,8 @@ const (
 	laterGapFactor = 4
 	// stepsPerSeek is what it costs to skip a gap.
 	stepsPerSeek = 32
+	// A turn is about 0.2 ms of a scan, in bytes of values. A key costs as much as keyWork of those.
+	turnWork, keyWork = 256 << 10, 512
 )
 
 // Scan calls fn, in order, for the keys that had a value at a timestamp, until
@@ -50,12 +52,24 @@ func (v *View) eachLive(c cursor, at int64, fn func(key []byte, version Version)
 			more = fn(key, version)
 		}
 		s.leap = greater(s.leap, s.skip(s.afterKey()))
+		v.noteWork(len(version.Value))
 		return more
 	})
 	if err == nil && more && s.runIsLong() {
 		s.learnRun(v.upper)
 	}
 	return err
+}
+
+// OnTurn has scans call fn after each turn's work. It may wait.
+func (v *View) OnTurn(fn func()) { v.onTurn = fn }
+
+// noteWork follows a key of a scan.
+func (v *View) noteWork(valueBytes int) {
+	if v.worked += keyWork + valueBytes; v.worked >= turnWork && v.onTurn != nil {
+		v.worked = 0
+		v.onTurn()
+	}
 }
 
 // A scanner is always in a run, which is mostly empty: the dead keys since the last that was not.

@@ -35,6 +35,9 @@ type View struct {
 	// whole, if it is not nil, has the blocks that this view skips.
 	whole  *View
 	digest digestPass
+	// worked is what scans have done since they last called onTurn.
+	worked int
+	onTurn func()
 
 	// If it lingers, whoever moves its iterator holds using. The last so many layers have been copied.
 	lingers bool

@@ -274,6 +274,13 @@ func (g *Reading) Finish() error {
 	return err
 }
 
+// OnTurn has Finish call fn now and then, if it takes long.
+func (g *Reading) OnTurn(fn func()) {
+	if g.pinned != nil {
+		g.pinned.OnTurn(fn)
+	}
+}
+
 // Discard takes the place of Finish for a slow read that will not be answered.
 func (g *Reading) Discard() { g.pinned.Close() }
 
