@@ -24,6 +24,9 @@ const every, runtimePeriod = 30 * time.Second, 2 * time.Minute
 // busyBytes is what a process must allocate in a second for memory to be made ready.
 const busyBytes = 1 << 20
 
+// readySeconds is how far ahead, so that a spike of that many times the traffic finds its memory ready too.
+const readySeconds = 8
+
 // Run collects by time, or before the garbage passes most bytes, until ctx ends. It
 // affects the whole process, and does nothing if GOGC is set.
 //
@@ -55,7 +58,7 @@ func Run(ctx context.Context, most uint64) {
 		if last = heap; garbage >= heap.live && (garbage+nextSecond > most || !fillsSoon && time.Now().After(due)) {
 			begin()
 		} else if used := heap.live + heap.garbage; nextSecond >= busyBytes {
-			huge.prefault(used, used+min(2*nextSecond, most/8))
+			huge.prefault(used, used+min(readySeconds*nextSecond, most/4))
 		}
 	}
 }
