@@ -15,8 +15,6 @@ const (
 	searchAgain = 5 * time.Second
 	// overgrowth is how far a range may outgrow its limit while it waits to move.
 	overgrowth = 8 << 20
-	// A range of over restFrom bytes splits by size once in restFor at most, while it may still grow.
-	restFrom, restFor = 1 << 20, time.Second
 	// settleAfter is how long a right half gets to commit an entry unaided, and
 	// firstLook how soon the leader looks whether it has.
 	settleAfter = 30 * time.Millisecond
@@ -48,13 +46,7 @@ type splitSearch struct {
 // WantsSearch reports whether a search should start.
 func (sp *Splitter) WantsSearch() bool {
 	s := &sp.search
-	return sp.tooLarge() && !s.running && s.found == nil && sp.ctl.clock.Now() >= s.notBefore && !sp.rests()
-}
-
-// rests reports whether the range has only just split. Each split holds up the writes to its right half, and a
-// journal's tail could fill a small range ten times a second.
-func (sp *Splitter) rests() bool {
-	return sp.ctl.clock.Now() < sp.ctl.meter.splitAt+restFor && sp.ctl.data().LiveBytes > restFrom && sp.mayGrow()
+	return sp.tooLarge() && !s.running && s.found == nil && sp.ctl.clock.Now() >= s.notBefore
 }
 
 func (sp *Splitter) size() placement.Size {
@@ -120,8 +112,6 @@ func (sp *Splitter) propose() bool {
 	if sp.WantsSearch() {
 		s.running = true
 		sp.ctl.replica.FindSplit(sp.tooMuchLive, sp.takeSearch)
-	} else if sp.tooLarge() && sp.rests() {
-		sp.ctl.ReconcileIn(sp.ctl.meter.splitAt + restFor - sp.ctl.clock.Now())
 	}
 	split := s.found
 	if key := sp.keyByHand(); key != nil {
