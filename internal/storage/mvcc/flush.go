@@ -29,8 +29,6 @@ func (e *Engine) newTablePath(n int) string {
 type flusher struct {
 	// mu is held across each ingest, so they come one at a time.
 	mu sync.Mutex
-	// wanted counts those who wait for the lock or have it, but for a flush that nobody waits for.
-	wanted atomic.Int32
 	// cuts is where the last flush began its tables. Level 0 is cheaper to compact if the next does the same.
 	cuts [][]byte
 	// fleeting has the fleeting keys that the tables hold.
@@ -57,12 +55,8 @@ func (e *Engine) flushSealed() error {
 }
 
 func (e *Engine) lockFlusher() (unlock func()) {
-	e.flusher.wanted.Add(1)
 	e.flusher.mu.Lock()
-	return func() {
-		e.flusher.wanted.Add(-1)
-		e.flusher.mu.Unlock()
-	}
+	return e.flusher.mu.Unlock
 }
 
 // flush puts all that is committed in tables.
@@ -177,11 +171,10 @@ func (f *flushJob) write() error {
 	if f.enclosing && err == nil {
 		err = f.table.Delete([]byte{dataPrefix - 1}) // before every key
 	}
-	c, receipted, pace := &f.cursor, false, flushPace{e: f.e}
+	c, receipted := &f.cursor, false
 	for c.Seek(nil); err == nil && (c.Key != nil || !receipted); {
 		if receipted || c.Key != nil && c.Key[0] == dataPrefix {
 			err = f.add(c.Current())
-			pace.note(int(c.Current().Size()))
 			c.Step()
 		} else if receipted, err = true, f.cutBefore([]byte{valuesPrefix}); err == nil {
 			f.values, err = f.apart.finish()

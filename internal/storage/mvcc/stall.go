@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/seamkv/seam/internal/storage/enginefs"
 )
 
 // Nothing can call back a writer that waits inside Pebble, and Pebble cannot close under
@@ -43,33 +41,6 @@ func (e *Engine) awaitCompactions() {
 	for !e.opening && e.recentSublevels() >= stallSublevels && e.sublevels() >= stallSublevels && e.err() == nil && !e.interrupted.Load() {
 		time.Sleep(stallPoll)
 	}
-}
-
-// A flush that is in no hurry rests for pieceRest after each piece that it writes, and so takes about 100 MB/s.
-const pieceRest = time.Millisecond
-
-// flushPace spreads a flush out. At full speed it would fill the disk's queue, and each of the
-// Raft log's syncs would take twice as long meanwhile (journal/decisions/mixtures.md).
-type flushPace struct {
-	e *Engine
-	// done is how much of the buffer has been written, and restedAt what that was at the last piece.
-	done, restedAt int
-}
-
-func (p *flushPace) note(bytes int) {
-	if p.done += bytes; p.done < p.restedAt+enginefs.WriteBytes {
-		return
-	}
-	if p.restedAt = p.done; p.mayRest() {
-		time.Sleep(pieceRest)
-	}
-}
-
-// mayRest keeps the flush on course to end before the next buffer is half full.
-func (p *flushPace) mayRest() bool {
-	e, buffers := p.e, *p.e.behind.list.Load()
-	next := int(e.behind.held.Load()) - buffers[len(buffers)-1].Size()
-	return len(buffers) == 2 && next < (e.opts.bufferBytes()+3*p.done)/8 && e.flusher.wanted.Load() == 0 && !e.interrupted.Load()
 }
 
 // Interrupt lets writers through that wait for compactions, from now on. Call it before
