@@ -48,18 +48,15 @@ func (r *Replica) beginInstall(w apply.MetaWriter, in installation) {
 // finishInstall runs once the state is durable (R18).
 func (r *Replica) finishInstall(campaignDelay time.Duration) {
 	r.raft.FinishInstall()
-	r.host.AfterLog(func() { r.resume(campaignDelay) })
-}
-
-// resume opens the gate and runs Raft. All the entries in the log must be durable.
-func (r *Replica) resume(campaignDelay time.Duration) {
-	r.become(r.settledState())
-	r.meter.Weigh(r.host.Now(), r.machine.Data.LiveBytes, r.env.Settings())
-	r.raft.Resume(campaignDelay)
-	r.reportFrozen(r.env.Store)
-	if campaignDelay > 0 {
-		r.raft.Elector().FindLeader()
-	}
+	r.host.AfterLog(func() {
+		r.become(r.settledState())
+		r.meter.Weigh(r.host.Now(), r.machine.Data.LiveBytes, r.env.Settings())
+		r.raft.Resume(campaignDelay)
+		r.reportFrozen(r.env.Store)
+		if campaignDelay > 0 {
+			r.raft.Elector().FindLeader()
+		}
+	})
 }
 
 func (r *Replica) saveAll(w apply.MetaWriter) {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -57,23 +55,9 @@ func (r *Replica) applySplit(b *mvcc.Batch, left rangestate.State, leftBytes int
 		r.logger().Info("split", "key", string(desc.Start), "right", desc.Id)
 	}
 	if right != nil {
-		right.finishSplit(delay)
+		right.host.AfterSync(func() { right.finishInstall(delay) })
 	}
 	return nil
-}
-
-// finishSplit starts a right half once the engine has its state (R18), and the log knows of it (R34).
-// It has no entries yet, so the reset of its log can share a sync with its first vote.
-func (r *Replica) finishSplit(campaignDelay time.Duration) {
-	syncs := 2
-	synced := func() {
-		if syncs--; syncs == 0 {
-			r.raft.FinishInstall()
-			r.resume(campaignDelay)
-		}
-	}
-	r.host.AfterSync(synced)
-	r.host.AfterLog(synced)
 }
 
 // splitSettled reports whether the split that made this range can no longer be
