@@ -3,7 +3,7 @@
 ## The problem
 
 The aims were 150,000 transfers a second on three nodes of four cores, and a p99 of 25 ms at 50,000.
-A probe of every round and sync showed a flat profile, and one figure that was out of proportion: **each node logged 1,170 bytes for a transfer**, 170 MB/s at the peak.
+[A probe](../runs/transfer-stages.md#with-compressed-steps) of every round and sync showed a flat profile, and one figure that was out of proportion: **each node logged 1,170 bytes for a transfer**, 170 MB/s at the peak.
 That is the parts in the Commit, the same again in the Unlocks, and the Locks. Most of it is prefixes of keys, timestamps and grants, and each record repeats its keys.
 
 Every replica copies such a byte five or six times, sums it three times, and syncs it. By the profile that was about a seventh of the CPU, and nearly half of the garbage.
@@ -45,6 +45,21 @@ All are from one machine whose other half was busy, so only figures in one row c
 
 The benchmark's journal entries all have the same memo of 118 bytes, which flatters the ratio of 5.3. With a memo that did not compress at all, it would be about 2.7 by calculation.
 
+## The result
+
+**Both aims are still missed.** d44dbf80 and c23e5847 took turns on a quiet machine, whose processors waited under a second for their host in each turn. The compiler's profile is from before the changes. No transfer failed, and no answer was wrong.
+
+    SECONDS_EACH=4 bench/transfers.sh seam 0,50000,5000 --ranges 24 --settle 2s --warm-up 1s --concurrency 16384
+
+| | before | after |
+| --- | --- | --- |
+| the peak | 70,600 †, 116,200, 124,000 | 138,400, 145,500, 127,700 |
+| its CPU for a transfer, µs | 121 †, 83, 79 | 71, 68, 76 |
+| the p50 and p99 at 50,000, ms | 16 and 42, 16 and 49, 17 and 44 | 15 and 30, 13 and 27, 15 and 37 |
+| the same at 5,000 | 8.8 and 14, 9.0 and 17, 10.8 and 18 | 9.6 and 15, 9.3 and 15, 8.8 and 15 |
+
+† The machine's first run.
+
 ## Other loads
 
 The builds before and after these changes took turns on a quiet machine, for 3 s each. Two clusters ran side by side on one disk, as the rows are paired. The first run was the machine's first. No transfer failed.
@@ -57,3 +72,5 @@ The builds before and after these changes took turns on a quiet machine, for 3 s
 | the p50 and p99 at 5,000 a second, beside that peak | 13 and 24, 12 and 21, 13 and 26 | 11 and **31**, 11 and **28**, 11 and **38** |
 | the peak with `--fee --statements --skew 0` | 60, 66, 63 | 74, 75, 73 |
 | the p99 of a transfer, a read and a decline at 80,000 | 401, 168, 358; 361, 110, 379; 285, 100, 255 | 73, 33, 101; 279, 69, 73; 113, 46, 77 |
+
+The worse p99 at 5,000 did not show when that cluster had the disk to itself, as above. Its busier neighbor is the likely cause.

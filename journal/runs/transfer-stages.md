@@ -117,3 +117,33 @@ That build could also keep a stale sequencer's name for ever, which was mended a
 - **Many machines.** Every coordinator sends a step to nearly every range in each round, and a key has one step under way. So a slow range holds up all the transfers on its keys, and the fee's range holds up all of them.
   A nearly empty busy account must also be freed by all 18 before the first can have it. Which of those matters most was not measured.
 - **Statements on Zipf accounts.** A line needs the exact balance, and three quarters of the transfers have a busy account. So 99% ran on one node, at 35,500 a second.
+
+## With compressed steps
+
+A throwaway build noted every round, sync and batch, and one transfer in 16. Its machine's processors were about a fifth quicker than those above, and its other half was busy.
+There one coordinator usually keeps up with 50,000 a second. Each pair of columns is one run of 4 s, before and after [the changes](../decisions/compressed-steps.md). The first had keys that were 15 bytes shorter.
+
+| ms, at 50,000 a second | the least | before: typical | slowest 1% | after: typical | slowest 1% |
+| --- | --: | --: | --: | --: | --: |
+| waiting for a round, and its Locks | 0.75 | 6.8 | 20.1 | 5.4 | 17.0 |
+| running the batch, and its Commit | 0.7 | 2.3 | 6.9 | 1.9 | 4.5 |
+| the Unlocks, and the answer | 0.75 | 3.8 | 7.1 | 3.1 | 7.6 |
+| **in all** | **2.2** | **12.9** | **34.1** | **10.5** | **29.1** |
+
+Three more runs after the changes had a p99 of 29, 29 and 143 ms. In the last, threads of all three nodes stood for 7 ms at a time, probably for other programs.
+The nodes use 4 of their 12 cores, and each worker is busy for a quarter of the time. Half of a cycle is work that grows with the batch and is done in turn: making the steps, proposing, applying, and running the batch. The rest is three syncs in a row and the messages.
+
+| share of three nodes' CPU at the peak | before | after |
+| --- | --: | --: |
+| applying Unlocks, and Locks | 14%, 10% | 17%, 12% |
+| the rest of the workers | 17% | 15% |
+| the coordinators | 13% | 14% |
+| taking requests, and answering them | 13% | 14% |
+| sorting the write buffer, and flushes | 17% | 17% |
+
+### What stands in the way now
+
+- **The peak.** The nodes use 9.7 cores, and no function of Seam's own has 3% of them. A slower host needs 70 µs for a transfer, so 150,000 would take 10.5 cores. A third worker gains 4% here, and costs the ledger more.
+- **The p99 of a young cluster.** A run of 32 s had a p99 of 86 ms. Its long stalls were all in its first 20 s, and `perf` showed the kernel clearing new huge pages of the heap in each of the four that were looked at. After that, the p90 of a tenth of a second was about 17 ms, and at most 48.
+  The coordinator's node makes some 9 KB of garbage for a transfer, of which the call itself is 2. To use calls again would need proof that no batch, slot or answer still points to one, and was not tried.
+- **The shared disk.** All three nodes fill new segments of their logs at the same tick, for some 40 ms. That is probably why every sync then took 3 to 4 ms. Other stalls of 2 to 6 ms came several times a second, and were not traced.
