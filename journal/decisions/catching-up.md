@@ -65,8 +65,10 @@ So the width bought little, and payments would have queued behind 24,000 keys. A
 | 16 transactions, random keys | 212,000 | 90,000 | 59 s, and rising |
 | **single writes, random keys** | 153,000 | up to 280,000 | 15 to 21 s |
 | the same on crowded cores | 24,000 | up to 40,000 | 14 to 20 s |
+| keys in order, held to 50,000 | 50,000 | 50,000 | 14 to 16 s |
+| the same on crowded cores, three runs | 23,000 to 32,000 | up to 40,000 | at worst 32 and 36 s, and 28 once batches were repeated |
 
-At the peak a batch sometimes misses its deadline. That used to end the range's sweep, and would have starved its last keys, so the pass now goes on.
+At the peak a batch sometimes misses its deadline, or is refused for overload. That used to end the range's sweep, and would have starved its last keys, so the pass now repeats the batch, and at last goes on without it.
 Deleting runs of due keys by a span was not built. It is much cheaper, but random keys have no runs until they are very late.
 
 ## The same shape elsewhere

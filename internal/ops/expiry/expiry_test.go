@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -36,6 +37,13 @@ func start(t *testing.T, cfg testcluster.Config) (*testcluster.Cluster, *client.
 	c, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Insecure: true, Timeout: time.Minute})
 	must(t, err)
 	t.Cleanup(func() { c.Close() })
+	for began := time.Now(); cfg.Settings == nil; time.Sleep(10 * time.Millisecond) { // a new node takes a moment to learn its cluster's version
+		_, err := c.Mutate(t.Context(), []byte("absent"), &seampb.Mutation{Kind: seampb.Mutation_DELETE, Before: math.MaxInt64})
+		if !errors.Is(err, client.ErrRefused) || time.Since(began) > time.Minute {
+			must(t, err)
+			break
+		}
+	}
 	return cluster, c
 }
 
@@ -316,5 +324,22 @@ func TestBeforeTheUpgradeKeysExpireAndNoDeleteHasADeadline(t *testing.T) {
 		if must(t, err); len(batch.Changes) > 0 {
 			return
 		}
+	}
+}
+
+// The next pass may be far off, if this one is following the inserts.
+func TestBatchThatMissesItsDeadlineIsRepeated(t *testing.T) {
+	_, c := start(t, testcluster.Config{Nodes: 1})
+	putMany(t, c, 1, 10)
+	now, looks := c.Now()+int64(time.Hour), 0
+	s := sweeperOf(c)
+	s.View = func() (*system.Copy, int64) {
+		if looks++; looks <= 2 { // the page's, and the batch's first
+			return markedCopy(now, 1), now
+		}
+		return markedCopy(now, now), now
+	}
+	if must(t, s.SweepOnce(t.Context(), time.Hour)); s.Expired.Load() != 10 {
+		t.Errorf("%d keys have expired", s.Expired.Load())
 	}
 }

@@ -23,6 +23,7 @@ const (
 	// A pass that hurries sweeps so many ranges, with up to so many batches under way in all.
 	// Those queue with other writes, which are therefore slowed if the ranges cannot take both.
 	rangesAtOnce, batchesAtOnce = 8, 32
+	batchTries                  = 4
 )
 
 var errStale = errors.New("the node is unsure of the policies, or of the time")
@@ -33,9 +34,11 @@ type pass struct {
 	*Sweeper
 	lateAt time.Time
 	// doubling is the lateness that doubles its batches under way.
-	doubling      time.Duration
-	found, missed atomic.Bool
-	slots         *semaphore.Weighted
+	doubling time.Duration
+	found    atomic.Bool
+	// missed is why it has left out some batch.
+	missed atomic.Pointer[error]
+	slots  *semaphore.Weighted
 }
 
 func (s *Sweeper) newPass(lateAt time.Time, doubling time.Duration) *pass {
@@ -64,10 +67,10 @@ func (p *pass) run(ctx context.Context, span keys.Span) error {
 		})
 		<-next.Done()
 	}
-	if err := ranges.Wait(); err != nil || !p.missed.Load() {
+	if err := ranges.Wait(); err != nil || p.missed.Load() == nil {
 		return err
 	}
-	return errStale
+	return *p.missed.Load()
 }
 
 // sweep calls hurrying once the next range need not wait for it.
@@ -128,14 +131,19 @@ func (p *pass) expirePage(ctx context.Context, items []client.Item, deletions *e
 	return err
 }
 
-// attempt goes on past a batch that has missed its deadline. That is usual under load, and to begin again would starve the range's last keys.
-func (p *pass) attempt(ctx context.Context, batch []client.Item) error {
-	err := p.expire(ctx, batch)
-	if err == errStale {
-		p.missed.Store(true)
-		return nil
+// attempt repeats a batch that has missed its deadline or met overload, as is usual at the peak. At last it goes on
+// without it, since to begin the range again would starve its last keys.
+func (p *pass) attempt(ctx context.Context, batch []client.Item) (err error) {
+	for range batchTries {
+		err = p.expire(ctx, slices.Clone(batch))
+		if err != errStale && !errors.Is(err, client.ErrOverloaded) {
+			return err
+		} else if !sleep.For(ctx, leastPeriod/2) { // for a newer copy of the policies
+			return ctx.Err()
+		}
 	}
-	return err
+	p.missed.Store(new(err))
+	return nil
 }
 
 // due keeps the items that have outlived their policy. It returns the copy that says so, and waits for one that is fresh.
