@@ -44,6 +44,7 @@ var nodeColumns = []struct {
 	{"engine-GiB*10", "seam_engine_disk_bytes", 1 << 30 / 10},
 	{"values-GiB*10", "seam_engine_value_bytes", 1 << 30 / 10},
 	{"dead-GiB*10", "seam_engine_dead_value_bytes", 1 << 30 / 10},
+	{"replaced-GiB*10", "seam_engine_replaced_bytes", 1 << 30 / 10},
 	{"history-GiB*10", "seam_history_bytes", 1 << 30 / 10},
 	{"collection-s", "seam_collection_delay_seconds", 1},
 	{"debt-GiB*10", "seam_engine_compaction_debt_bytes", 1 << 30 / 10},

@@ -149,6 +149,7 @@ func (s scrape) engine(m mvcc.Metrics) {
 	s.gauge("engine_disk_bytes", "The size of the state engine's files.", float64(m.DiskBytes))
 	s.gauge("engine_value_bytes", "The size of the files that keep values apart from their keys, with the dead values that are not yet freed.", float64(m.ValueBytes))
 	s.gauge("engine_dead_value_bytes", "About how much of those files is dead.", float64(m.DeadValueBytes))
+	s.gauge("engine_replaced_bytes", "Tables and value files that have been replaced, and that readers which began earlier still keep on the disk.", float64(m.ReplacedBytes))
 	s.counter("engine_written_bytes_total", "Bytes written to tables and value files.", uint64(m.WrittenBytes))
 	s.gauge("engine_l0_sublevels", "Overlapping tables in the engine's top level.", float64(m.L0Sublevels))
 	s.gauge("engine_compaction_debt_bytes", "Data waiting to be compacted.", float64(m.CompactionDebt))

@@ -92,3 +92,15 @@ func TestBusyStoreCompactsWhatWasCollectedElsewhere(t *testing.T) {
 		t.Errorf("%d bytes of live values take %d", n*size/20, left)
 	}
 }
+
+func TestMetricsShowWhatAnOldViewKeeps(t *testing.T) {
+	t.Parallel()
+	e := openEngine(t, vfs.NewMem())
+	halfDead(t, e, 1000)
+	v, before := must(e.Pin(everything, Tombstones{})), e.Metrics()
+	defer v.Close()
+	check(t, e.Gather(t.Context()))
+	if kept := e.Metrics().ReplacedBytes; kept < before.ValueBytes/2 {
+		t.Errorf("%d bytes are said to be kept, of value files that had %d", kept, before.ValueBytes)
+	}
+}

@@ -11,7 +11,9 @@ type Metrics struct {
 	DiskBytes, TableBytes, ValueBytes int64
 	// DeadValueBytes estimates the part of ValueBytes that nothing points to.
 	DeadValueBytes int64
-	L0Sublevels    int
+	// ReplacedBytes is the part of DiskBytes that only waits for earlier readers to end.
+	ReplacedBytes int64
+	L0Sublevels   int
 	// CompactionDebt estimates the bytes that are waiting to be compacted.
 	CompactionDebt       int64
 	Flushes, Compactions int64
@@ -36,6 +38,7 @@ func (e *Engine) Metrics() Metrics {
 		TableBytes:     total.TablesSize + e.values.Bytes(),
 		ValueBytes:     e.values.Bytes(),
 		DeadValueBytes: min(max(e.gathering.dead.Load(), 0), e.values.Bytes()),
+		ReplacedBytes:  int64(m.Table.ZombieSize) + e.values.RetiredBytes(),
 		L0Sublevels:    int(m.Levels[0].Sublevels),
 		CompactionDebt: int64(m.Compact.EstimatedDebt),
 		Flushes:        m.Flush.Count + e.flusher.count.Load(),
