@@ -49,3 +49,38 @@ Neighbors compare such directories by their descriptors alone. The other nodes m
 - A new client was sent to a silent node. A node now leaves out such a leader.
 
 The option that lost was to gossip idle leaders slowly. That keeps the work at nodes times ranges, and status would still need to do without them meanwhile.
+
+## Telling the replicas
+
+Each change in a peer queued a visit to every replica, and a zone takes a dozen of a store's peers with it. After the changes above that was the largest cost of a return, at 60 ms for each node.
+Among many replicas, the changes that come while visits are waiting now share one. A range that a caller asks looks at its leader's store itself, and does not wait for its visit.
+
+## Measured
+
+These are single runs on the 30 nodes, with their data in memory. The machine's other half was overloaded. Each row adds to the last, and no request failed in any.
+A p99 is that of the worst second, in ms. The cut itself costs one or two seconds with a p99 of about 900, at any size, which is the time to notice it.
+
+| | ranges | while cut off: p99; MB/s | the 10 s after: p99; MB/s | later: p99 | seconds with a p99 over 200, of 38 | elections |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 8,000 | 868; 16 | 102; 27 | 37 | 2 | 6,100 |
+| before | 60,000 | 2,776; 80 | 1,714; 179 | 1,654 | 20 | 38,700 |
+| troubles are abridged | 60,000 | 3,055; 22 | 930; 46 | 232 | 17 | over 31,600 |
+| idle ranges wait, and their leaders are hidden | 60,000 | 881; 8 | 936; 17 | 48 | 4 | 2,400 |
+| the same | 8,000 | 954; 9 | 180; 20 | 35 | 2 | 6,100 |
+| the same, beside a feed of all the idle ranges | 60,000 | 877; 11 | 953; 22 | 77 | 5 | 35,000 |
+| visits are shared; no feed | 60,000 | 816; 9 | 599; 17 | 52 | 4 | 3,300 |
+
+The load alone is 9 MB/s. Waiting and hiding were not timed apart, but the feed undoes the waiting, and so shows the hiding by itself.
+
+**A return still costs more among 60,000:** three slow seconds, against none. Each store exchanges a heartbeat for each of its ranges, which is about 0.1 s of CPU. That grows with a store's replicas, and not with the cluster.
+
+**A zone that restarts is not solved.** With its ten nodes killed and started 15 s later on the same five cores, the old build had a p99 of up to 5.1 s, and still 2.8 s when the run ended. The new one was calm while they were away, and again 15 s after their start, but the p99 reached 6.3 s in between.
+Each of them must learn the whole directory, and its ranges need elections. The other nodes also spent a tenth of their CPU on learning routes. By reading, a node hides no leader until its directory has grown, and sends its own routes before that.
+The next step is for a node to remember that its directory was vast, and for a neighbor not to pass on leaders that came with a comparison.
+
+## A freeze of one of three nodes
+
+My guess was that ranges whose callers wait could go first there too. **It gained nothing**, since all the ranges of the main job are in use. With 8,200 ranges, 150,000 ops/s and nodes of four cores, the longest write of six freezes took 1,445 ms before the last changes, and 1,432 after.
+
+A trace showed the silence noticed after 0.6 s, and 3,000 elections in 0.15 to 0.4 s. The worst freeze is the last. A node that has stalled twice is avoided, so by then one node leads everything, and its loss needs 8,000 elections.
+Both survivors, being avoided, also held their campaigns back by 120 ms, which they no longer do. Those elections now end about 0.95 s after the freeze. The other 0.5 s pass while two nodes work off a second's requests, and were not traced further.

@@ -78,16 +78,13 @@ func TestChangesInManyPeersShareTheirVisits(t *testing.T) {
 	s := c.stores[0]
 	s.env.NoteReplicas(5000)
 	w := s.workerOf(1)
-	s.visit(slices.Repeat(s.index.all(), 2*maxBulk), func(*replica.Replica) {})
-	w.run() // which leaves as many visits as a round takes
-	for i := range uint64(3 * maxBulk) {
+	const rounds = 10 // which leave room for one more visit
+	s.visit(slices.Repeat(s.index.all(), rounds*maxBulk-1), func(*replica.Replica) {})
+	for i := range uint64(rounds) {
 		s.announce(peers.Change{Store: 100 + i})
-	}
-	rounds := 0
-	for ; rounds == 0 || len(w.bulk)+len(w.peerChanges) > 0; rounds++ {
 		w.run()
 	}
-	if rounds != 2 {
-		t.Errorf("the visits took %d rounds", rounds)
+	if len(w.bulk)+len(w.peerChanges) > 0 {
+		t.Errorf("%d visits and %d changes are left", len(w.bulk), len(w.peerChanges))
 	}
 }
