@@ -139,6 +139,7 @@ func addLedgerFlags(f *pflag.FlagSet, c *ledger.Config) {
 	f.BoolVar(&c.RequestIDs, "request-ids", c.RequestIDs, "give every write a request ID; the house account's are dated")
 	f.BoolVar(&c.Feed, "feed", c.Feed, "follow the traffic with a feed, check it, and report its delay")
 	f.Float64Var(&c.Large, "large", c.Large, "the fraction of the values that have 1 to 64 KiB")
+	f.Float64Var(&c.Tail, "tail", c.Tail, "the fraction of the journal's entries that go to one moving tail (default a quarter)")
 	f.Float64Var(&c.Burst, "burst", c.Burst, "send the first tenth of each second at this many times the rate of the rest; --rate stays the mean")
 	f.Float64Var(&c.ReshapeRate, "reshape-rate", c.ReshapeRate, "splits and merges a second among the accounts, and most of them at busy ones")
 	f.DurationVar(&c.MinAge, "min-age", c.MinAge, "the least age of a follower read")

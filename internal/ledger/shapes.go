@@ -21,6 +21,8 @@ type Shape struct {
 	Large float64
 	// Burst is how many times the rest's rate the first tenth of each second has. Rate stays the mean. 0 is as 1.
 	Burst float64
+	// Tail is the fraction of the journal's entries that go to its moving tail, and not to random accounts. 0 is as tailShare.
+	Tail float64
 	// ReshapeRate is how many splits and merges a second the accounts' ranges get. Busy accounts get the most.
 	ReshapeRate float64
 }

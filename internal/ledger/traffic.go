@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -103,7 +104,7 @@ func (l *lane) chooseKind(o *op) (family int) {
 	}
 	o.class = write
 	switch {
-	case u < journalShare*tailShare:
+	case u < journalShare*cmp.Or(l.Tail, tailShare):
 		o.Kind = Put
 		return tail
 	case u < journalShare:

@@ -149,6 +149,7 @@ func (c Config) Validate() error {
 		{0 <= c.HotRate && c.HotRate <= 1e9, "the hot key's rate must be from 0 to a billion"},
 		{!c.Feed || c.Shards == 1 && !c.RequestIDs, "a feed can be checked only with one shard, and without request IDs"},
 		{0 <= c.Large && c.Large <= 1, "the share of large values must be from 0 to 1"},
+		{0 <= c.Tail && c.Tail <= 1, "the tail's share of the journal must be from 0 to 1"},
 		{c.Burst == 0 || 1 <= c.Burst && c.Burst <= 1000 && c.Rate > 0, "a burst must have from 1 to 1,000 times the rate, and needs an open loop"},
 		{c.ReshapeRate == 0 || 0.001 <= c.ReshapeRate && c.ReshapeRate <= 10_000, "there may be from 0.001 to 10,000 splits and merges a second"},
 		{c.Concurrency > 0, "the concurrency must be positive"},
