@@ -55,3 +55,14 @@ func TestCampaignGivesWayToARivalThatNoLongerWill(t *testing.T) {
 		t.Error("it stood for election")
 	}
 }
+
+// A right half may have voted before its split is applied, and may then have a leader that a later term would depose.
+func TestOnlyAFirstTermNeedsNoPreVote(t *testing.T) {
+	for term, next := range map[uint64]uint64{1: 2, 2: 2} {
+		g := newTwins(t, nil, voters(1), nil, term).g
+		g.elector.first = true
+		if g.elector.campaign(); g.log.meta.Term != next || (g.elector.ballots.preVotes.term != 0) != (term == next) {
+			t.Errorf("from term %d it went to %d, and sought pre-votes for %d", term, g.log.meta.Term, g.elector.ballots.preVotes.term)
+		}
+	}
+}

@@ -46,6 +46,7 @@ func (h *idle) AwaitReplay(*Replicator)                 { h.awaits++ }
 func (*idle) Post(func())                               {}
 func (*idle) Schedule()                                 {}
 func (h *idle) Publish()                                { h.published++ }
+func (*idle) CollectIfObsolete()                        {}
 func (*idle) Started()                                  {}
 func (*idle) Elected()                                  {}
 func (*idle) RoleChanged()                              {}
