@@ -205,6 +205,18 @@ func TestImportKeepsSequenceNumbers(t *testing.T) {
 	s.mentions(`"sequence":3`, "export", "--prefix", "acct/")
 }
 
+// The undo cannot tell this payment from an older balance that was put back.
+func TestAdviceToAddExceptsAKeyThatWasPutBack(t *testing.T) {
+	t.Parallel()
+	_, s := startCluster(t, local.Config{Nodes: 1})
+	l := newLoss(s)
+	l.pay()
+	s.stdin = l.deleted
+	if _, said, code := s.run("import", "-"); code != 3 || !strings.Contains(said, "Run none for a key that somebody has set by hand") {
+		t.Errorf("the undo exits with %d, and says %s", code, said)
+	}
+}
+
 // A node of release 0.4 would halt at a write that sets a version, so none is made until the upgrade.
 func TestUndoBeforeTheUpgradeNamesTheCounters(t *testing.T) {
 	t.Parallel()

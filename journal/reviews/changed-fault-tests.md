@@ -2357,3 +2357,32 @@ The readers also judged these scripts. `damageFiles` in `scenario_disk.go` is as
 
 The simulator's `watch.stored` and `audit.answered` look for a write's nonce, or a step's lists, among the bytes that are durable. An entry with steps [may now be compressed](../decisions/compressed-steps.md).
 Both now also look in what such an entry expands to, if it lies whole in those bytes. They use the library and not the store's decoder. No limit, workload or seed changed.
+A second reader found both **as strict**: nothing counts that is not on the disk, and a step must still be there whole.
+
+## The fixes at the limits
+
+A second reader read every change to an existing test since bc4504f6, and wrote the mends. Each mended test passed one run.
+
+| test | verdict | why |
+| --- | --- | --- |
+| Python's test of a child whose parent has used a client | **weaker** | It keeps its client open, which avoids [the abort that the fix brought](../bugs/fork-hung-a-python-parent.md). Nothing forks after a client was dropped. |
+| `TestAdviceToAddExceptsAKeyThatWasPutBack` | weaker, and mended | It was deleted, though the warning is still all that guards an older balance that was put back. It is back, with the new words. |
+| `TestNeighborsKeepTheirAges` | weaker, and mended | It allows 20 s, where the expected failure that it replaced allowed 15. That one is now a plain test beside it, unchanged. |
+| backup's tests of timelines and deleted keys | weaker, and mended | Three images in four had become sorted ones, and new draws had changed each seed's story. Every image is now checked as before, and again with sorted copies, which have their own random numbers. |
+| feed `TestEveryChangeComesOnceAndInOrderInAnyRoom` | slightly weaker, and mended | Its first 300 seeds drew two more numbers, for a disk that they do not use. They no longer do. |
+| the simulator's scans with a limit | slightly weaker, and mended | Half had become streams, which left half as many that can start over. All run as before, and a stream follows half of them. Only `TestRandomStorms` was run with that. |
+| `TestGatheringFreesDeadValuesAndChangesNothing` | looser, by design | It takes two calls for the same bound, since a busy store [moves one piece at a time](../decisions/gentle-upkeep.md). Another test requires each call to free some. |
+| `TestWideScanLogsNothingInIdleRanges` | stricter | It has the same bound, and checks the items. The expected failure also passes as it was, in one run. |
+| `TestRestoreInPartsReadsEachChangeAboutOnce` | stricter | It allows 1.25 readings for two scans of each part. It calls `WillScan` itself, so it would not notice a node that did not. |
+| the salvage behind a freed merge | stricter | No key may be lost, and the span must still be in doubt. |
+| the other expected failures that became plain tests | as strict or stricter | Those of the undo, cursors, overdue garbage, a large span's expiry, newer changes and reverse scans keep their stories and limits. The old story of `race-before-receipts` is a plain test too. |
+| expiry's four tests that now call one pass | as strict | They have the same assertions. The paused sweeper also runs at both versions. |
+| the scripts `split_right_half_has_a_past` and `bug_range_id_given_twice` | as strict | The late message is now a vote, and the script still fails with the mutant `tombstone`. The other has a new random ID. |
+| the simulator's settled reads | as strict | They go to the leader, as the Go client's do. Other reads of the past go where they did. |
+| `TestRestoreDropsEarlierCursors`, chaos `tryToRevive`, and the test of leftover staged files | stricter | Each keeps its checks, and adds one. |
+| the changed mutants | as strict | They break the same rules in the new code. Two pairs of R72 are one each, since one function now serves both. They were not run here. |
+
+The rest changed only their set-up or a signature.
+
+The code fixes the case of each known issue that was struck out. By their own journal entries, some are fixed only in part.
+Narrow, recent and zoned scans [still log](../bugs/wide-scan-logs.md), a salvage [still drops some logged writes](../bugs/salvage-dropped-logged-writes.md), and expiry can fall behind at version 4.

@@ -44,9 +44,9 @@ func TestEveryChangeComesOnceAndInOrderInAnyRoom(t *testing.T) {
 			}
 		}
 		want := slices.SortedStableFunc(slices.Values(h), func(a, b *seampb.Item) int { return cmp.Compare(a.Modified, b.Modified) })
-		cursor, disk := After(step, keys.Span{}, false), &fakeDisk{rnd: rnd, room: rnd.Int64N(100_000), failures: rnd.IntN(20)}
-		mostRounds := 2 * len(h)
+		cursor, disk, mostRounds := After(step, keys.Span{}, false), new(fakeDisk), 2*len(h)
 		if seed >= 300 { // a round that spills gives nothing out
+			disk = &fakeDisk{rnd: rnd, room: rnd.Int64N(100_000), failures: rnd.IntN(20)}
 			cursor.Scratch, mostRounds = disk.open, 2*mostRounds
 		}
 		for rounds := 0; cursor.Through() < 20*step; rounds++ {

@@ -206,6 +206,16 @@ func TestExpiryThatIsShortenedBeginsAnew(t *testing.T) {
 	}
 }
 
+func TestKeysKeepTheirAgesThoughANeighborGetsTheSameExpiry(t *testing.T) {
+	m := &marking{t: t}
+	_ = m.expire("a", "b", time.Minute)
+	m.run(2 * time.Minute)
+	m.expect("a", time.Minute, time.Minute+15*time.Second)
+	_ = m.expire("b", "c", time.Minute)
+	m.run(10 * time.Second)
+	m.expect("a", time.Minute, time.Minute+15*time.Second)
+}
+
 // Each day's prefix gets the expiry of the day before, far more often than that lasts.
 func TestNeighborsKeepTheirAges(t *testing.T) {
 	m := &marking{t: t}

@@ -33,13 +33,12 @@ func TestDeletedKeysHaveTheValuesThatTheyLost(t *testing.T) {
 	for range 60 {
 		from := 101 + c.rnd.Int64N(200)
 		through := from + c.rnd.Int64N(301-from)
-		image, err := FindDeleted(t.Context(), b, from, through, keys.Span{})
-		must(t, err)
-		c.varyMemory(image)
-		var got []*seampb.Item
-		must(t, image.Scan(t.Context(), keys.Span{}, func(c *Chunk) error { got = append(got, c.Versions...); return nil }))
-		if got, want := listing(got, nil), listing(c.lost(from, through), nil); got != want {
-			t.Fatalf("from %d through %d it gives\n%s\nand not\n%s", from, through, got, want)
+		for _, image := range c.variedImages(t, func() (*Image, error) { return FindDeleted(t.Context(), b, from, through, keys.Span{}) }) {
+			var got []*seampb.Item
+			must(t, image.Scan(t.Context(), keys.Span{}, func(c *Chunk) error { got = append(got, c.Versions...); return nil }))
+			if got, want := listing(got, nil), listing(c.lost(from, through), nil); got != want {
+				t.Fatalf("from %d through %d it gives\n%s\nand not\n%s", from, through, got, want)
+			}
 		}
 	}
 	for _, period := range [][2]int64{{100, 150}, {250, 400}, {350, 0}, {401, 0}} {

@@ -47,13 +47,18 @@ func (s *memoryScratch) Close() {
 	s.closed = true
 }
 
-// varyMemory has an image merge in parts of any size, with sorted copies of all of its changes, of some, or of none.
-func (c *madeUpCluster) varyMemory(image *Image) {
-	image.mergeBytes = []int{1, 1000, 5000, mergeBytes}[c.rnd.IntN(4)]
-	if c.rnd.IntN(4) > 0 {
-		span := []keys.Span{{}, {}, {Start: []byte("k1"), End: []byte("k25")}}[c.rnd.IntN(3)]
-		image.WillScan(span, (&memoryScratch{room: []int{0, 2000, 1 << 30}[c.rnd.IntN(3)]}).open)
-	}
+// variedImages finds an image twice, to be merged in parts of any size. The second has sorted copies of all of its changes, of some, or of none.
+func (c *madeUpCluster) variedImages(t *testing.T, find func() (*Image, error)) []*Image {
+	plain, err := find()
+	must(t, err)
+	plain.mergeBytes = []int{1, 1000, mergeBytes}[c.rnd.IntN(3)]
+	sorted, err := find()
+	must(t, err)
+	sorted.mergeBytes = []int{1, 1000, 5000, mergeBytes}[c.memory.IntN(4)]
+	span := []keys.Span{{}, {}, {Start: []byte("k1"), End: []byte("k25")}}[c.memory.IntN(3)]
+	sorted.WillScan(span, (&memoryScratch{room: []int{0, 2000, 1 << 30}[c.memory.IntN(3)]}).open)
+	t.Cleanup(sorted.Close)
+	return []*Image{plain, sorted}
 }
 
 // metered is a place that counts the bytes that are read.

@@ -19,12 +19,13 @@ import (
 // A madeUpCluster has one write at each timestamp, by key and newest first. Each has a record.
 type madeUpCluster struct {
 	rnd    *rand.Rand
+	memory *rand.Rand // draws the sorted copies, which are no part of the story
 	writes []*seampb.Item
 	files  int
 }
 
 func makeUpCluster(seed uint64, writes int) *madeUpCluster {
-	c := &madeUpCluster{rnd: rand.New(rand.NewPCG(seed, 0))}
+	c := &madeUpCluster{rnd: rand.New(rand.NewPCG(seed, 0)), memory: rand.New(rand.NewPCG(seed, 1))}
 	for ts := int64(writes); ts > 0; ts-- {
 		w := &seampb.Item{Key: fmt.Appendf(nil, "k%02d", c.rnd.IntN(40)), Modified: ts}
 		if c.rnd.IntN(4) > 0 {
@@ -111,10 +112,13 @@ func listing(versions []*seampb.Item, records []*seampb.RequestRecord) string {
 
 func (c *madeUpCluster) requireImage(t *testing.T, b Bucket, at int64) {
 	t.Helper()
-	image, err := Find(t.Context(), b, at)
-	must(t, err)
-	c.varyMemory(image)
-	defer image.Close()
+	for _, image := range c.variedImages(t, func() (*Image, error) { return Find(t.Context(), b, at) }) {
+		c.requireContents(t, image, at)
+	}
+}
+
+func (c *madeUpCluster) requireContents(t *testing.T, image *Image, at int64) {
+	t.Helper()
 	spans := []keys.Span{{}, keys.Prefix([]byte("k1"))}
 	for _, s := range image.Outline().Spans {
 		if spans = append(spans, s.Bounds()); (s.Doubt != 0) != (string(s.Start) >= "k30") {

@@ -168,7 +168,6 @@ func (w *workload) scanSpan() {
 	}
 	if s.Shape != seampb.Read_COUNT && c.chance(0.3) {
 		s.Want, s.Partial = 1+c.rnd.IntN(width), c.chance(0.5)
-		s.Streaming = s.Want%2 == 0
 	}
 	s.Reverse = s.Shape != seampb.Read_COUNT && width%3 == 0
 	s.Optimistic = width%2 == 0 // the others keep fences at work, which the simulator's few keys would seldom need
@@ -179,10 +178,20 @@ func (w *workload) scanSpan() {
 			w.send(&seampb.Write{Key: key, Mutation: w.mutation(w.seen[string(key)])}, func() { writeOn(left - 1) })
 		}
 	}
+	stream := &scan.Scan{
+		Span: s.Span, Shape: s.Shape, Mode: s.Mode, Snapshot: s.Snapshot, Reverse: s.Reverse,
+		Optimistic: s.Optimistic, Want: s.Want, Partial: s.Partial, Streaming: true,
+	}
+	thenStream := func(r *seampb.Response) { // half of those with a limit
+		if w.remember(r); !w.stopped && s.Want > 0 && s.Want%2 == 0 {
+			writeOn(pick(c, 0, 4, 8))
+			c.Scan(stream, 3*time.Second, w.remember)
+		}
+	}
 	begin := func(*seampb.Response) {
 		if !w.stopped {
 			writeOn(pick(c, 0, 4, 8))
-			c.Scan(s, 3*time.Second, w.remember)
+			c.Scan(s, 3*time.Second, thenStream)
 		}
 	}
 	if c.chance(0.5) {
