@@ -3,7 +3,7 @@
 ## The problem
 
 Three figures missed their targets: the main job's 29 to 34 µs an op (24), the peak of 987,000 ops/s (1,220,000), and the peak of 64 clients at 51% of that of 4 (75%).
-**Of some twenty trials, most gained nothing.** What stayed saves about 2% of the main job's CPU and a ninth of its garbage, and raises the peak by about a tenth. Nothing helped many clients.
+**Of some twenty trials, most gained nothing.** What stayed raises the peak by 8% and saves a tenth of the garbage. It should save 1 to 3% of the main job's CPU, but was not run at that size. Nothing helped many clients.
 
 ## Where the time goes
 
@@ -54,13 +54,33 @@ The build is "trial: turn savings of the request path on and off at random", wit
 
 | change | gain |
 | --- | --- |
-| **Four cores get three workers**, not two, and three cores get two. Two were the limit of the peak, with a third of the cores idle. | In turns, with a driver of four cores: 886, 830 and 903 thousand ops/s, against 744, 833 and 798. In one run each on a crowded host, two, three and four workers had 798, 854 and 698. |
+| **Four cores get three workers**, not two, and three cores get two. Two were the limit of the peak, with a fifth to a third of the cores idle. | In turns, with a driver of four cores: 886, 830 and 903 thousand ops/s, against 744, 833 and 798. In one run each on a crowded host, two, three and four workers had 798, 854 and 698. |
 | **The cache is faulted in three seconds ahead**, where it took eight times its use. | New huge pages were 15% of a node in one second of the peak, and the cache's were half of that. It was not timed alone. |
 | Tables are opened with `O_NOATIME`. | The access time was an eighth of a block's read, by `perf`. It was not timed alone. |
 | A settled read's memory and a round's list are used again, and a write's previous value lies in its proposal. | They were 8.7 and 2.8% of the garbage, by its profile. |
 
-At 250,000 ops/s, three workers on four cores had 31.5 and 32.4 µs an op and a write p99 of 34 and 24 ms, and two had 33.5 and 29.4, and 28 and 15. The machine was too crowded to tell those apart.
 Transfers peaked at 82,000 and 119,000 a second with three, and at 72,000 in one run with two. Nodes of three cores were not timed.
+
+## The result
+
+40bce7bc and c4a66ebd took turns on a quiet machine, with nodes of four cores. No run waited over 2.4 s for its host, no request failed, and no answer was wrong.
+
+    bench/job.sh peak --duration 6s -- --settle 2s --concurrency 6000
+    bench/job.sh peak --accounts 500000 --ranges 2000 --rates 300000 --duration 8s -- --settle 2s
+
+| | before | now |
+| --- | --- | --- |
+| the peak, thousands of ops/s | 905, 875, 961 | 957, 975, 1,023 |
+| µs an op | 11.1, 11.3, 10.3 | 10.5, 10.3, 9.8 |
+| bytes allocated for each | 213, 217, 205 | 147, 155, 128 |
+| write p99; p99.9 | 28, 31, 27; 44, 58, 47 | 26, 26, 23; **75, 51, 61** |
+| at 300,000 ops/s: µs an op | 25.7, 24.8, 24.4 | 25.0, 25.0, 25.2 |
+| bytes allocated for each | 252, 250, 262 | 226, 207, 224 |
+| write p99 | 15.0, 8.0, 7.2 | 8.5, 7.4, 7.6 |
+| that of the median second | 8.5, 7.3, 6.8 | 6.9, 6.7, 6.2 |
+| a node's memory, MiB | 3,089, 3,030, 2,781 | 2,329, 2,489, 2,565 |
+
+So below the peak the CPU is as it was. The third worker's rounds probably take up the savings. Why the p99.9 at the peak is higher was not traced.
 
 ## Many clients
 
@@ -84,5 +104,5 @@ A third of each read is an acknowledgement, which TCP sends at once after two sm
 ## What stands in the way
 
 - **24 µs.** No piece of 2% is left that can go without larger rounds, and those cost latency. The largest in sight is that followers look up what their leader already has, for 5%. Trusting its results would end their independence.
-- **1,220,000 ops/s** needs 9 µs an op on nodes that are 92% busy. They take about 10, and were 70 to 80% busy.
+- **1,220,000 ops/s** needs 9 µs an op on nodes that are 92% busy. They take about 10, and are 84% busy.
 - **75%.** A connection has 8 requests in flight, and a turn at its socket costs about 18 µs, nearly all in TCP. With writes that need four rounds of 200 µs a node, the best division of 1,536 requests between sockets and rounds gives about 66%, by calculation. Only fewer connections would do better.
