@@ -44,6 +44,9 @@ func (w *worker) Background(urgency storeenv.Urgency, start func() storeenv.Job)
 // maxDigests bounds the digests that wait, and so what they pin. The urgent ones follow snapshots, and come as many at once.
 var maxDigests = [...]int{storeenv.Checking: 16, storeenv.Vouching: 128}
 
+// digestPatience bounds their time. Until a digest ends, it keeps on the disk every table that compactions replace.
+const digestPatience = 40 * time.Second
+
 func (w *worker) Digest(urgency storeenv.Urgency, job storeenv.Job) bool {
 	q := &w.store.jobs[urgency]
 	q.mu.Lock()
@@ -73,7 +76,9 @@ func (c *control) hurryJobs() {
 	s := c.store
 	for urgency := range s.jobs {
 		q, patience := &s.jobs[urgency], controller.Patience(s.env.Settings(), storeenv.Urgency(urgency))
-		if patience == 0 {
+		if u := storeenv.Urgency(urgency); u == storeenv.Checking || u == storeenv.Vouching {
+			patience = digestPatience
+		} else if patience == 0 {
 			continue
 		}
 		late := float64(q.delay(c.now)) / float64(patience)

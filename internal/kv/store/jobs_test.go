@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +88,34 @@ func TestLateCollectionsStopRestingAndTakeMoreSlots(t *testing.T) {
 		if stats := s.Stats(); begun() != len(s.workers)+1 || stats.Rested != rested || stats.CollectionDelay < 2*patience {
 			t.Errorf("urgency %d: %v late, %d jobs have begun, and they rested for %v", urgency, stats.CollectionDelay, begun(), stats.Rested-rested)
 		}
+	}
+}
+
+// finiteJob takes a millisecond for each of its steps.
+type finiteJob struct {
+	slowJob
+	length int
+}
+
+func (j *finiteJob) Step() (bool, error) {
+	_, err := j.slowJob.Step()
+	return j.steps == j.length, err
+}
+
+// At the idle pace these would take over four minutes.
+func TestDigestsKeepTheirTablesOnlyBrieflyUnderPressure(t *testing.T) {
+	c := newStepped(t)
+	s := c.stores[0]
+	var jobs []*finiteJob
+	for range maxDigests[storeenv.Checking] {
+		job := &finiteJob{slowJob{c: c}, 1000}
+		if s.workers[0].Digest(storeenv.Checking, job) {
+			jobs = append(jobs, job)
+		}
+	}
+	allClosed := func() bool { return !slices.ContainsFunc(jobs, func(j *finiteJob) bool { return j.closed == 0 }) }
+	if !s.underPressure(digestPatience, allClosed) || len(jobs) < maxDigests[storeenv.Checking]/2 {
+		t.Errorf("of %d digests, the last has taken %d steps", len(jobs), jobs[len(jobs)-1].steps)
 	}
 }
 
