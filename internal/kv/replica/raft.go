@@ -35,6 +35,8 @@ func (r *Replica) Step(from raftgroup.Sender, m *wire.Message) {
 		r.leading.Step(c)
 	case c.Frozen != nil && c.Origin == r.env.Store:
 		r.raft.RightFroze()
+	default: // it needs a leader, which an idle range may have put off electing
+		r.raft.Elector().Hasten()
 	}
 }
 

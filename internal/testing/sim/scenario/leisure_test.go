@@ -58,6 +58,16 @@ func TestIdleRangesHaveLeadersBeforeTheLostStoreIsDead(t *testing.T) {
 	}
 }
 
+func TestMergeHastensTheFailoverOfItsRightRange(t *testing.T) {
+	s := idleAmongMany(t, 5*time.Minute)
+	do(t, s, "crash A kill", "run 2s")
+	began := s.Clock()
+	do(t, s, "merge b")
+	if took := time.Duration(s.Clock() - began); took > 5*time.Second {
+		t.Errorf("the merge took %v", took)
+	}
+}
+
 func TestReaderOfFloorsHastensTheFailoversInItsSpan(t *testing.T) {
 	s := idleAmongMany(t, 5*time.Minute)
 	do(t, s, "crash A kill", "run 2s")
