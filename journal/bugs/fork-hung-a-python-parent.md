@@ -9,9 +9,11 @@
 **The fix.** A client's first call sets `GRPC_ENABLE_FORK_SUPPORT=0`, unless the variable is set. No client works in a child from then on, so the handlers gain nothing.
 Setting it at the import was tried first. That would also have changed a program whose other libraries use gRPC before a fork, and Seam only after.
 
-| runs, on cores with ten times the load that they carry | before | after |
-| --- | --- | --- |
-| the client is still open at the fork | 3 of 120 hang | 0 of 120 fail |
-| the last client was dropped just before | 3 of 120 hang | **7 of 120 abort** |
+That alone made another race worse: a fork in the milliseconds in which gRPC shuts down fails one of its assertions. So the first call also opens a channel that never connects, and keeps it. gRPC then never shuts down.
 
-**What is left.** A fork in the milliseconds in which gRPC shuts down can fail an assertion of gRPC's. The test now keeps its client open, since it is about the child.
+| runs, on crowded cores | before | with the variable | and the channel |
+| --- | --- | --- | --- |
+| the client is still open at the fork | 3 of 120 hang | 0 of 120 fail | 0 of 180 |
+| the last client was dropped just before | 3 of 120 hang | **7 of 120 abort** | 0 of 180 |
+
+**The test** is the one that found it. For a while it kept its client open, which a second reader called weaker. It is now as it was.

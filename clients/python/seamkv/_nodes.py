@@ -218,6 +218,8 @@ class Node:
 class Nodes:
     # The process that has used gRPC, whose state is shared by all its clients.
     _pid: int | None = None
+    # It never connects. While it is open gRPC does not shut down, which aborts a process that forks meanwhile.
+    _anchor: grpc.Channel | None = None
 
     def __init__(self, endpoints: Sequence[str], certs: Path | None) -> None:
         self._certificates = None if certs is None else Certificates(certs)
@@ -238,6 +240,7 @@ class Nodes:
             raise invalid("an AsyncClient belongs to one event loop at a time: give each its own, or share a Client")
         # gRPC reads this as it starts. Its handlers for a fork are of no use from here on, and can hang the parent.
         os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+        Nodes._anchor = Nodes._anchor or grpc.insecure_channel("unix:unused")
         Nodes._pid, self._loop = os.getpid(), loop
 
     def heed_revocations(self) -> None:

@@ -359,8 +359,7 @@ child and os.wait()"""
     def test_every_client_is_refused_in_a_child_whose_parent_has_used_one(self) -> None:
         program = """
 import os, seamkv, connect
-used = connect.connect(seamkv.Client)
-used.now()
+connect.connect(seamkv.Client).now()
 if not os.fork():
     try:
         connect.connect(seamkv.Client).now()
