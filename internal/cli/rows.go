@@ -81,7 +81,7 @@ func (s *session) fill(c *client.Client, overwrite bool, at int64, source func(*
 	if f.Lost == 0 {
 		return s.printApplied(filledJSON{f.Written, f.Kept, stamp(at)}, "%s", text)
 	} else if owed {
-		text += ` If a counter began again from 0, run the "seam add" below its name, which applies only once. Run none for a key that somebody has set by hand.`
+		text += ` If a counter began again from 0, run the "seam add" below its name, which applies only once. Run none for a key that somebody has set by hand, or restored before "seam upgrade".`
 	}
 	return exitError{exitNo, fmt.Errorf("%s named above could not be put back. %s", plural(f.Lost, "lost value"), text)}
 }
