@@ -87,7 +87,7 @@ A few bad seconds decide those p99s, and their causes were not recorded. The med
 | A base level twice as large, with level 0 at 12 sublevels | 511 bytes for a write over 36 minutes against 527, with more debt. Its gain of a sixth in the first 12 minutes is work put off. |
 | Compressing only the blocks that samples show to shrink | Not tried again, though Snappy is a tenth of a compaction. Pebble seeds its samples at random, which is why [two tables of the same keys differed](small-savings-in-storage.md#only-what-shrinks-is-compressed). |
 
-## Not explained
+## Files that grew
 
 In six minutes on three overloaded machines, a node's files other than values grew from 7.4 to between 8.5 and 11 GiB, though archival was deleting. They now and then fell by 0.6 to 1.1 GiB at once.
 On two nodes the live tables' filters and indexes stayed near 90 MiB for the last four minutes. So the likely cause is replaced tables that slow readers kept, such as digests that waited for their turn. `seam_engine_replaced_bytes` was added to tell.
