@@ -26,6 +26,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [witnessed-reads](decisions/witnessed-reads.md) | Can a current read take one round trip, still with no lease? |
 | [scans](decisions/scans.md) | How can a scan of many ranges be linearizable, with no clock and no locks? |
 | [small-reads](decisions/small-reads.md) | How is a current read of a few keys made without fencing their ranges? |
+| [scans-with-a-limit](decisions/scans-with-a-limit.md) | Which ranges must a scan with a limit involve? |
 | [reverse-scans](decisions/reverse-scans.md) | How does a scan go from the last key to the first? |
 
 ## Transactions and request IDs
@@ -136,6 +137,10 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [steady-tail](decisions/steady-tail.md) | Where do the slowest writes wait at 550,000 ops/s? |
 | [pauses](decisions/pauses.md) | What holds a node up apart from its disk, and can collections be made cheaper? |
 | [rarer-collections](decisions/rarer-collections.md) | Why does a collection hurt so much, and what makes it rarer or shorter? |
+| [pacing-collections](decisions/pacing-collections.md) | How do collections keep up at the peak, and still give way to requests? |
+| [gentle-upkeep](decisions/gentle-upkeep.md) | How much of the value files is dead, and which upkeep makes a sync slow? |
+| [fewer-waits-for-memory](decisions/fewer-waits-for-memory.md) | What was left to save in a request, and why do many clients cost more? |
+| [mixtures](decisions/mixtures.md) | What makes writes slow among small ranges, spikes and long scans? |
 | [the-last-milliseconds](decisions/the-last-milliseconds.md) | Can a frame take fewer round trips to the disk, and why was the driver late? |
 | [the-tail-by-events](decisions/the-tail-by-events.md) | How many slow writes does a collection, a catch-up or a later freeze cost, and which switches help? |
 | [other-traffic](decisions/other-traffic.md) | What do large values, bursts and many splits and merges do to the p99? |
@@ -199,6 +204,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [crowded-ranges](decisions/crowded-ranges.md) | Why does the promise check run out of time on a fleet? |
 | [handshakes](decisions/handshakes.md) | Why did 1,000 nodes with TLS collapse? |
 | [containers](decisions/containers.md) | What did Seam need to run in containers, behind proxies, and with a log that nobody reads? |
+| [a-lost-zone-among-idle-ranges](decisions/a-lost-zone-among-idle-ranges.md) | Why did a lost zone cost more with every idle range? |
 
 ## Knowing that it works
 
@@ -237,6 +243,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What did the fixes since ef3e152a cost the ledger and transfers? |
 | [scale](runs/scale.md) | What broke at 300 servers, and at 1,000? |
+| [a-disk-for-each-node](runs/a-disk-for-each-node.md) | Are history and the files level after ten minutes, on machines that are short of CPU? |
 | [where-the-time-goes-at-sixty-million](runs/where-the-time-goes-at-sixty-million.md) | At full size, which stages do requests wait in, and what made each slow second slow? |
 | [where-the-time-goes-on-one-machine](runs/where-the-time-goes-on-one-machine.md) | At 550,000 ops/s on three nodes, which stages do the typical and the slowest requests wait in? |
 | [half-a-million-ranges](runs/half-a-million-ranges.md) | Does the whole job hold on 300 servers at its real size? |

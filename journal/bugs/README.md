@@ -706,3 +706,22 @@ Some of these were limits that the manual or the journal had admitted.
 - [The oracle ordered a scan against a span delete that had deleted nothing](oracle-scan-beside-an-idle-span-delete.md)
 - [A raised `snapshot.rate` took effect late](raised-snapshot-rate-waits.md)
 - [Transactions on open ranges failed while their session's home was closed](session-stayed-at-a-closed-home.md)
+- [A node that woke from a pause called its ranges unavailable](status-blames-a-pause.md)
+- [Status called a range available while its leader refused every read](status-misses-a-withholding-leader.md)
+- [A feed that was far behind never caught up](bug-feed-never-caught-up.md)
+- [A restore read each change once for every part](bug-restore-reread-the-changes.md)
+- [A reverse scan for one key held a hundred values](reverse-scan-memory.md)
+- [A wide scan logged an entry in every idle range](wide-scan-logs.md)
+- [A node that caught up held all its requests until a flush ended](catch-up-waited-for-a-flush.md)
+- [The undo of a delete advised an add of money that was back](undo-advised-a-second-add.md)
+- [A cursor began anew after a restore](cursor-began-anew-after-a-restore.md)
+- [Going back to 0.4 and upgrading again revived a revoked authority](going-back-revived-an-authority.md)
+- [A salvage dropped logged writes to keys in a bad table](salvage-dropped-logged-writes.md)
+- [A small table was split until its scans were slow](table-split-through-its-scans.md)
+- [A Python program could hang in a fork](fork-hung-a-python-parent.md)
+- [At the peak, history outgrew its collections](history-outgrew-its-collections.md)
+- [A busy store kept the room of what it had collected](busy-store-kept-what-was-collected.md)
+- [Expiry fell behind, and one span held up the others](bug-expiry-fell-behind.md)
+- [A neighbor's policy began the ages again](bug-neighbors-reset-ages.md)
+- [A merge waited for its idle neighbor's election](merge-waited-for-an-idle-neighbor.md)
+- [Waiting digests kept gigabytes of replaced tables](digests-kept-replaced-tables.md)
