@@ -2361,11 +2361,11 @@ A second reader found both **as strict**: nothing counts that is not on the disk
 
 ## The fixes at the limits
 
-A second reader read every change to an existing test since bc4504f6, and wrote the mends. Each mended test passed one run.
+A second reader read every change to an existing test since bc4504f6, and wrote the mends in Go. Each of those passed one run.
 
 | test | verdict | why |
 | --- | --- | --- |
-| Python's test of a child whose parent has used a client | **weaker** | It keeps its client open, which avoids [the abort that the fix brought](../bugs/fork-hung-a-python-parent.md). Nothing forks after a client was dropped. |
+| Python's test of a child whose parent has used a client | weaker, and mended | It kept its client open, which avoided [the abort that the first fix brought](../bugs/fork-hung-a-python-parent.md). 5b168905 fixes that too, and the test is as it was. The reader did not run it. |
 | `TestAdviceToAddExceptsAKeyThatWasPutBack` | weaker, and mended | It was deleted, though the warning is still all that guards an older balance that was put back. It is back, with the new words. |
 | `TestNeighborsKeepTheirAges` | weaker, and mended | It allows 20 s, where the expected failure that it replaced allowed 15. That one is now a plain test beside it, unchanged. |
 | backup's tests of timelines and deleted keys | weaker, and mended | Three images in four had become sorted ones, and new draws had changed each seed's story. Every image is now checked as before, and again with sorted copies, which have their own random numbers. |
@@ -2381,8 +2381,10 @@ A second reader read every change to an existing test since bc4504f6, and wrote 
 | the simulator's settled reads | as strict | They go to the leader, as the Go client's do. Other reads of the past go where they did. |
 | `TestRestoreDropsEarlierCursors`, chaos `tryToRevive`, and the test of leftover staged files | stricter | Each keeps its checks, and adds one. |
 | the changed mutants | as strict | They break the same rules in the new code. Two pairs of R72 are one each, since one function now serves both. They were not run here. |
+| `TestChangesInManyPeersShareTheirVisits`, `TestLeaderThatWakesDoesNotCallItsRangeUnavailable` | stricter | Both are new, and were rewritten because they missed their mutants. Their author ran those. |
 
 The rest changed only their set-up or a signature.
 
 The code fixes the case of each known issue that was struck out. By their own journal entries, some are fixed only in part.
 Narrow, recent and zoned scans [still log](../bugs/wide-scan-logs.md), a salvage [still drops some logged writes](../bugs/salvage-dropped-logged-writes.md), and expiry can fall behind at version 4.
+So can a feed with no room for its scratch file. Each of these has a row again, though no expected failure. The undo's warning names a restore before the upgrade again.
