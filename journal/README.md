@@ -286,6 +286,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [attack-on-0.4-and-its-first-fixes](reviews/attack-on-0.4-and-its-first-fixes.md) | What did outside tests find in release 0.4, and in the fixes to it? |
 | [steady-tests](reviews/steady-tests.md) | Why did CI fail on tests that had always passed, and what did the long runs find? |
 | [flaky-tests](reviews/flaky-tests.md) | Which tests failed by bad luck, and how were they found? |
+| [attack-on-the-changes-for-speed](reviews/attack-on-the-changes-for-speed.md) | What did two testers find in the changes to scans, feeds, expiry, elections and the log's entries? |
 | [changed-fault-tests](reviews/changed-fault-tests.md) | Which fault tests were replaced, and did a second reader find them as strict? |
 
 ## Bugs

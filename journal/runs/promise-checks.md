@@ -1986,3 +1986,28 @@ Probably another cluster removed the counter: its folder is named for the port, 
 It was sent 9 ms before its deadline, so it was no late capture, and every other check held. It looks like the known `time-lost-in-a-restart`, but that was not traced.
 
 The other runs of the script were not made, and neither the packages nor TLS were driven.
+
+## The twenty-seventh check
+
+A tester who had not written the changes for speed recorded what clients sent and got back, on eight cores of a crowded machine, with the data in memory. **All 21 runs passed.** The faults were kills, pauses, cuts and power cuts, and old, wiped and full disks.
+The first fourteen ran on a merge of the changes before they had all landed.
+
+| commit | run | requests |
+| --- | --- | --- |
+| the merge | from 0.4 node by node, going back, and `seam upgrade`, under payments | 73,011 |
+| | payments under twelve kinds of fault, spread | 39,683 |
+| | 1,300 idle ranges, with late packets | 16,432 |
+| | large transactions against an exact model, in four runs, one of them from 0.4 | 36,097; 21,065; 19,004; 48,959 |
+| | `stranded-spread`, seed 69938621 | 10,872 + 3,851 |
+| | `salvage-merges`, seed 153209392, and `salvage-two-of-five`, seed 990336802 | 28 each |
+| | five nodes, with splits and merges; five replicas, with faulty links | 28,556; 15,986 |
+| | two runs under the race detector | 7,645; 11,000 |
+| bf706b0e | five nodes from 0.4, under payments | 42,477 |
+| | every fault, with a standby | 45,102 |
+| 287e2f5b | from 0.4, under payments | 58,680 |
+| | five nodes, with splits and merges | 61,442 |
+| | large transactions in ranges of 1 MiB | 24,096 |
+| | 1,300 idle ranges | 14,338 |
+| | `every-fault-spread`, seed 311080475 | 270,277 |
+
+Neither the packages nor a slow disk was driven. [The review](../reviews/attack-on-the-changes-for-speed.md) has the one find, and the leads.
