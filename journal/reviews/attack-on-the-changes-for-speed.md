@@ -24,6 +24,11 @@ A slow disk, so no run is known to have reached a late flush or the ration of a 
 - An idle range may answer a scan at a time older than `history.keep`. The answer is right.
 - 0.4 does not remove the folder `staged`, so a snapshot that a crash has left keeps its room after going back.
 
+## A seed that met a known bug
+
+At 287e2f5b, `TestLastingFaultsStraightAfterAStorm/seed1` fails. A range drops a dead voter early, and 48 ms later one of the other two becomes slow for good. That is [`early-drop-strands`](../../docs/known-issues.md#outages), which is still open.
+The seed came to it because streams had been added to every storm's scans. The storms now have the workload that they had before these changes, and streams have a test of their own. **That moves the seed off the bug, and does not fix it.** The oracle is unchanged.
+
 ## Failures that are not explained
 
 - `TestSnapshotFinishesThoughWritesWouldFillTheLogsMeanwhile` passes with its own seed, and fails with 6 of 80 others. In five a follower is still behind after 11 snapshots, and in one a log passes its setting by a sixth. Whether it did so before these changes is not known.

@@ -86,3 +86,10 @@ func TestAimedKillsLoseNothing(t *testing.T) {
 	t.Parallel()
 	runAimedStorms(t, 8, false, func(*Cluster) string { return wire.Message_VOTE.String() })
 }
+
+func TestStreamsWithALimitInStorms(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 8, func(config *Config) { config.Streams = true }, func(c *Cluster) {
+		c.runStorm(newStorm(c, map[*identity]*disk.Disk{}), 20*time.Second)
+	})
+}

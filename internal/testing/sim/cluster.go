@@ -70,6 +70,8 @@ type Config struct {
 	Policies bool
 	// Expiry has them poll too, and keep the marks by which keys expire.
 	Expiry bool
+	// Streams has each scan with a limit followed by one that can take nothing back.
+	Streams bool
 	// Farewells has the storms stop nodes cleanly too.
 	//
 	// See journal/decisions/farewells.md.

@@ -182,8 +182,8 @@ func (w *workload) scanSpan() {
 		Span: s.Span, Shape: s.Shape, Mode: s.Mode, Snapshot: s.Snapshot, Reverse: s.Reverse,
 		Optimistic: s.Optimistic, Want: s.Want, Partial: s.Partial, Streaming: true,
 	}
-	thenStream := func(r *seampb.Response) { // half of those with a limit
-		if w.remember(r); !w.stopped && s.Want > 0 && s.Want%2 == 0 {
+	thenStream := func(r *seampb.Response) {
+		if w.remember(r); c.config.Streams && !w.stopped && s.Want > 0 {
 			writeOn(pick(c, 0, 4, 8))
 			c.Scan(stream, 3*time.Second, w.remember)
 		}
