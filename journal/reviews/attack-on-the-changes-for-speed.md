@@ -27,7 +27,7 @@ A slow disk, so no run is known to have reached a late flush or the ration of a 
 ## A seed that met a known bug
 
 At 287e2f5b, `TestLastingFaultsStraightAfterAStorm/seed1` fails. A range drops a dead voter early, and 48 ms later one of the other two becomes slow for good. That is [`early-drop-strands`](../../docs/known-issues.md#outages), which is still open.
-The seed came to it because streams had been added to every storm's scans. The storms now have the workload that they had before these changes, and streams have a test of their own. **That moves the seed off the bug, and does not fix it.** The oracle is unchanged.
+The seed came to it because streams had been added to every storm's scans. With that schedule `TestFloorsInStorms` also read only 21 idle spans afterwards, where it demands 30. The storms now have the workload that they had before these changes, and streams have a test of their own. **That moves the seed off the bug, and does not fix it.** The oracle is unchanged.
 
 ## Failures that are not explained
 
