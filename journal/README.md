@@ -238,6 +238,7 @@ With a quarter of an hour, read [merge-by-majority](decisions/merge-by-majority.
 | [six-minutes-with-runs](runs/six-minutes-with-runs.md) | Where do the room and the engine's time go in six minutes at full size? |
 | [six-minutes-with-direct-sweeps](runs/six-minutes-with-direct-sweeps.md) | Is the stall gone at full size, does pacing help, and how much of the disk is garbage? |
 | [cost-of-the-first-fixes](runs/cost-of-the-first-fixes.md) | What did the first fixes after 0.4 cost transfers and the main job? |
+| [figures-of-0.5](runs/figures-of-0.5.md) | What did 0.5 measure, in turns with 0.4 on a quiet machine? |
 | [figures-of-0.4](runs/figures-of-0.4.md) | What did the main job at full size, and transfers, measure on the last builds of 0.4? |
 | [one-sync-and-value-files](runs/one-sync-and-value-files.md) | What did the main job and transfers measure with one sync and value files? |
 | [after-the-detours](runs/after-the-detours.md) | What did the main job measure once a restart no longer overloaded the clients? |
