@@ -20,3 +20,44 @@ The builds took turns, in this order. Every run carried 550,000 ops/s, no reques
 
 0.5 held the limits in all three runs, and 0.4 in two. The p99 of 0.5 lies within the range of 0.4, so these runs show no gain in the tail.
 Its median write is 0.7 ms slower, which fits [the added sync](cost-of-the-first-fixes.md).
+
+## Transfers, the peak and many clients
+
+    export SEAM=$PWD/bin/bench/seam
+    SECONDS_EACH=4 bench/transfers.sh seam 0,50000 --ranges 24 --settle 2s --warm-up 1s --concurrency 16384
+    bench/job.sh peak --duration 6s -- --settle 2s --concurrency 6000
+    bench/job.sh peak --node-cpus 0/2/4 --driver-cpus 8-31 --accounts 30000 --ranges 81 --duration 4s -- --clients 4 --concurrency 1536
+
+A turn ran these, and the last again with `--clients 64`. The builds took turns, 0.4 first. No request failed, and no answer was wrong.
+
+| | 0.4 | 0.5 |
+| --- | --- | --- |
+| a turn's wait, s | 0.4, 0.5, 0.3 | 2.3, 0.5, 0.6 |
+| **transfers at the peak**, a second | 75,766; 120,945; 124,039 | 146,513; 143,357; 150,946 |
+| p50 | 177, 120, 120 | 102, 101, 97 |
+| p99 | 585, 354, 306 | 260, 300, 256 |
+| p99.9 | 820, 454, 424 | 357, 399, 349 |
+| the longest | 1,346; 674; 577 | 461, 549, 476 |
+| p99 of a decline | 632, 420, 453 | 338, 342, 384 |
+| µs a transfer | 121, 80, 79 | 67, 70, 66 |
+| **transfers at 50,000**, paid a second | 49,869; 49,857; 49,954 | 49,818; 49,857; 49,776 |
+| p50 | 15.6, 14.7, 15.7 | 13.2, 13.5, 13.4 |
+| p99 | 42.3, 42.7, 37.3 | 26.1, 28.5, 30.6 |
+| p99.9 | 52, 84, 49 | 38, 43, 44 |
+| the longest | 63, 124, 91 | 65, 71, 59 |
+| p99 of a decline | 22, 98, 79 | 46, 47, 52 |
+| µs a transfer | 142, 144, 146 | 143, 145, 142 |
+| **the ledger's peak**, ops/s | 942,795; 960,554; 992,553 | 913,873; 973,695; 956,330 |
+| µs an op | 10.7, 10.6, 10.4 | 11.1, 10.7, 10.5 |
+| write p99 | 29.5, 26.4, 26.1 | 24.5, 24.4, 25.6 |
+| read p99 | 21.5, 19.9, 17.7 | 14.4, 14.5, 15.5 |
+| **4 clients**, ops/s | 243,160; 242,382; 257,211 | 236,860; 222,477; 198,664 |
+| µs an op | 12.2, 12.2, 11.5 | 12.4, 13.3, 14.8 |
+| write p99 | 43.6, 43.1, 43.4 | 38.6, 42.7, 57.5 |
+| **64 clients**, ops/s | 134,785; 130,387; 134,347 | 123,830; 115,809; 116,934 |
+| µs an op | 21.9, 22.7, 22.0 | 23.9, 25.6, 25.3 |
+| write p99 | 65.3, 63.4, 63.0 | 62.6, 64.5, 71.7 |
+| 64 clients against 4, by medians | 55% | 53% |
+
+By medians, the peak of transfers rose by 21%, and their p99 at 50,000 fell by a third. The ledger's peak is unchanged.
+**On nodes of one core, 0.5 is slower:** by 9% with 4 clients, and by 13% with 64. Each of its runs lies below all those of 0.4. The cause was not traced.
