@@ -1,6 +1,6 @@
 # Where the time goes with sixty million accounts
 
-**For 218 s the job kept all its limits, through a pause and a restart. Then the host's disk stalled.** Most slow writes wait for a sync, and most slow syncs are the host's.
+**Neither of two runs kept the limits, and both waited too long for their host to be a verdict.** The first kept them for 218 s, through a pause and a restart, until the disk stalled. [The second](#after-the-changes) had a write p99 of 13.8 ms. Most slow writes wait for a sync, and most slow syncs are the host's.
 
 ## The method
 
@@ -92,3 +92,42 @@ These are all the seconds with a p99 of over 12 ms:
 
 **So the earlier run of six minutes, with a p99 of 34, was probably slower for its host, and not for its length.** Nothing here grew worse until the disk stalled, and that came at once on all nodes with no change in what they wrote.
 That the stall was the host's is an inference: the guest cannot see why its disk is slow.
+
+## After the changes
+
+    bench/job.sh full --duration 300s --fault-every 150s --timeline 20s -- --settle 10s
+
+This is one run of 54c9a856, with no probe, and with the driver off the disk's core. **The processors waited 178 s for their host** during the traffic. Other files took much of the machine's memory, so from 220 s on a node read up to 1,400 blocks a second from the disk.
+No request failed, no answer was wrong, all 98 million keys were read back, and the replicas agreed. One more start was given up during its load, before the first run, to add the probe.
+
+    ops/s=550014 cpu/op=27.3us driver=6.67us write=4.37/13.8/33.8/138 read=2.16/5.30/14.9/154 follower=0.87/3.34/8.27/98.3
+    seconds=10.1/95.4 merges=1463 subsumed=119 rss=6987MiB disk=22223MiB load=330s restart=18.2s
+
+One node was paused at 50 s, and another restarted at 200 s. Sizes are of the first node, in GiB.
+
+| up to second | 20 | 40 | 60 | 80 | 101 | 121 | 141 | 161 | 181 | 201 | 221 | 242 | 262 | 282 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| write p99, median second | 9 | 8 | 11 | 13 | 7 | 8 | 11 | 9 | 9 | 12 | 10 | 11 | 10 | 16 |
+| worst second | 52 | 12 | 29 | 40 | 14 | 14 | 40 | 20 | 37 | 65 | 62 | 30 | 17 | 95 |
+| the host's wait, s | 23 | 4 | 24 | 21 | 2 | 10 | 17 | 6 | 19 | 13 | 2 | 4 | 6 | 25 |
+| MB/s | 258 | 267 | 311 | 243 | 308 | 267 | 317 | 290 | 270 | 325 | 363 | 391 | 396 | 368 |
+| history | 0.5 | 1.0 | 1.6 | 2.1 | 2.6 | 3.2 | 3.7 | 3.7 | 4.2 | 4.0 | 4.5 | 4.5 | 4.9 | 4.9 |
+| dead values | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0.2 | 0.2 | 0.2 | 0.4 | 0.4 |
+| compactions' debt | 0.1 | 0.2 | 0.2 | 0.3 | 0.5 | 0.6 | 0.9 | 1.0 | 1.2 | 0.6 | 1.0 | 1.1 | 1.1 | 0.4 |
+
+Each of the six stretches in which the host took over 15 s had a second of 29 ms or more. Of the other eight, three had, and those held the restart and its catching up. The slow seconds were not traced one by one, and the table of stages was not made again.
+No collection was late, and readers kept at most 0.2 GiB of replaced tables. **The debt was level, but history and dead values were not.** Cold ranges are [first collected after ten minutes](../decisions/pacing-collections.md#what-it-does-not-do).
+
+## What stands in the way
+
+| target | best | what is in the way | the measurement |
+| --- | --- | --- | --- |
+| a write p99 of 10 ms at 60 million | 13.8; 9.4 for 218 s | A frame takes four round trips to a disk that three nodes share. Without the second sync, which a promise needs, the p99 is 3 ms less. | [the trial of the marks](../decisions/the-last-milliseconds.md#fewer-round-trips) |
+| a steady state at that size | not shown | It takes over ten minutes, and more disk than the machine has. Upkeep will then cost more than it did here. | [a smaller ledger's](a-disk-for-each-node.md), where it was a third of the CPU |
+| 24 µs an op | 27.3; 24.4 at 6 million | System calls are 19% of the CPU, and waits for memory 11%. No piece of work that can be left out has over 2%. | [some twenty trials](../decisions/fewer-waits-for-memory.md) |
+| 300 MB/s | 243 to 396 | Each key is written on three or four levels, and the lowest carries the loaded values. | [the bytes of each kind of upkeep](../decisions/gentle-upkeep.md) |
+| 700,000 ops/s | a p99 of 16 | The same syncs, with a quarter more bytes. | [three runs](figures-of-0.5.md) |
+| mixtures within 10 ms | 5 to 22, and once 51 | A split holds its right half for about 11 ms, and one moving tail splits ten times a second. | [the mixtures](../decisions/mixtures.md) |
+| transfers: 150,000; a p99 of 25 ms | 147,000; 28 | A transfer waits for 2.5 rounds and 1.5 Commits, each with its syncs. | [the stages](../decisions/compressed-steps.md) |
+| 64 clients at 75% of 4 | 53% | Each client costs its own packets, and makes smaller rounds. | [by `perf`](../decisions/fewer-waits-for-memory.md) |
+| twice PostgreSQL's peak | 1.6 times | It needs 9 µs an op on nodes that are 92% busy. They take 10.6, and are 84% busy. | the same |
