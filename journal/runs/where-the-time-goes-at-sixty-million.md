@@ -115,7 +115,7 @@ One node was paused at 50 s, and another restarted at 200 s. Sizes are of the fi
 | dead values | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0.2 | 0.2 | 0.2 | 0.4 | 0.4 |
 | compactions' debt | 0.1 | 0.2 | 0.2 | 0.3 | 0.5 | 0.6 | 0.9 | 1.0 | 1.2 | 0.6 | 1.0 | 1.1 | 1.1 | 0.4 |
 
-Each of the six stretches in which the host took over 15 s had a second of 29 ms or more. Of the other eight, three had, and those held the restart and its catching up. The slow seconds were not traced one by one, and the table of stages was not made again.
+Each of the six stretches in which the host took over 15 s had a second of 29 ms or more. Of the other eight, three had, and two of those held the restart and its catching up. The slow seconds were not traced one by one, and the table of stages was not made again.
 No collection was late, and readers kept at most 0.2 GiB of replaced tables. **The debt was level, but history and dead values were not.** Cold ranges are [first collected after ten minutes](../decisions/pacing-collections.md#what-it-does-not-do).
 
 ## What stands in the way
@@ -124,9 +124,9 @@ No collection was late, and readers kept at most 0.2 GiB of replaced tables. **T
 | --- | --- | --- | --- |
 | a write p99 of 10 ms at 60 million | 13.8; 9.4 for 218 s | A frame takes four round trips to a disk that three nodes share. Without the second sync, which a promise needs, the p99 is 3 ms less. | [the trial of the marks](../decisions/the-last-milliseconds.md#fewer-round-trips) |
 | a steady state at that size | not shown | It takes over ten minutes, and more disk than the machine has. Upkeep will then cost more than it did here. | [a smaller ledger's](a-disk-for-each-node.md), where it was a third of the CPU |
-| 24 µs an op | 27.3; 24.4 at 6 million | System calls are 19% of the CPU, and waits for memory 11%. No piece of work that can be left out has over 2%. | [some twenty trials](../decisions/fewer-waits-for-memory.md) |
+| 24 µs an op | 27.3; 24.4 at 6 million | System calls are 19% of the CPU, and waits for memory 11%. No piece of 2% can go without larger rounds, or less checking. | [some twenty trials](../decisions/fewer-waits-for-memory.md) |
 | 300 MB/s | 243 to 396 | Each key is written on three or four levels, and the lowest carries the loaded values. | [the bytes of each kind of upkeep](../decisions/gentle-upkeep.md) |
-| 700,000 ops/s | a p99 of 16 | The same syncs, with a quarter more bytes. | [three runs](figures-of-0.5.md) |
+| 700,000 ops/s | a p99 of 16 | Probably the same syncs, with a quarter more bytes. | [three runs](figures-of-0.5.md) |
 | mixtures within 10 ms | 5 to 22, and once 51 | A split holds its right half for about 11 ms, and one moving tail splits ten times a second. | [the mixtures](../decisions/mixtures.md) |
 | transfers: 150,000; a p99 of 25 ms | 147,000; 28 | A transfer waits for 2.5 rounds and 1.5 Commits, each with its syncs. | [the stages](../decisions/compressed-steps.md) |
 | 64 clients at 75% of 4 | 53% | Each client costs its own packets, and makes smaller rounds. | [by `perf`](../decisions/fewer-waits-for-memory.md) |
