@@ -61,3 +61,32 @@ A turn ran these, and the last again with `--clients 64`. The builds took turns,
 
 By medians, the peak of transfers rose by 21%, and their p99 at 50,000 fell by a third. The ledger's peak is unchanged.
 **On nodes of one core, 0.5 is slower:** by 9% with 4 clients, and by 13% with 64. Each of its runs lies below all those of 0.4. The cause was not traced.
+
+## Higher rates
+
+These are of 0.5 alone, with the first command and `--accounts 3000000 --rates 700000`. No request failed, and no answer was wrong.
+
+| wait, s | ops/s | write p50 | p99 | p99.9 | longest | p99 of the median second | of the worst | read p99 | follower p99 | µs an op |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 86 | 699,910 | 11.4 | 223 | 252 | 310 | 34.9 | 265 | 210 | 206 | 22.8 |
+| **136** | 697,470 | 16.9 | 190 | 223 | 286 | 39.6 | 241 | 175 | 172 | 22.1 |
+| 2.3 | 699,873 | 4.85 | 16.0 | 39.6 | 83.1 | 12.0 | 49.3 | 8.07 | 5.98 | 22.1 |
+
+Three runs with `--rates 620000` gave no figures. They waited 1,446, 1,391 and 1,368 s for a crowded host, and were stopped after 110 s each.
+
+## Mixtures
+
+    bench/mixtures.sh light,documents,queue,spikes,churn,etcd --duration 12s --fault-every 12s
+
+These are of 0.5 alone, and waited 2.5, 0.6 and 0.7 s. No request failed, and no answer was wrong.
+
+| | write p50 | p99 | p99.9 | longest | read p99 |
+| --- | --- | --- | --- | --- | --- |
+| light | 2.56, 2.64, 2.29 | 8.55, 7.07, 4.78 | 13.9, 12.7, 6.75 | 20, 22, 10 | 1.41, 1.36, 1.09 |
+| documents | 3.47, 3.67, 3.56 | 9.13, 10.3, 13.8 | 97.3, 17.2, 23.5 | 367, 41, 79 | 2.67, 2.48, 2.46 |
+| queue | 3.74, 3.66, 3.47 | 21.9, 20.3, 16.8 | 46.3, 43.2, 31.2 | 61, 56, 42 | 2.35, 2.67, 2.09 |
+| spikes | 3.31, 3.37, 3.19 | 8.16, 10.0, 50.8 | 14.7, 13.8, 84.8 | 21, 32, 90 | 3.00, 3.19, 2.74 |
+| churn | 3.53, 3.33, 3.31 | 7.40, 6.48, 7.13 | 12.2, 12.5, 12.2 | 26, 25, 24 | 2.42, 2.14, 2.10 |
+| etcd | 3.60, 3.39, 3.45 | 10.3, 10.4, 9.86 | 15.8; 2,562; 14.1 | 3,011; 3,023; 3,009 | 8.07, 6.92, 7.22 |
+
+Through etcd's API the longest write lasts as long as the pause, 3 s. That was not traced.
