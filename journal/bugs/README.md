@@ -725,3 +725,4 @@ Some of these were limits that the manual or the journal had admitted.
 - [A neighbor's policy began the ages again](bug-neighbors-reset-ages.md)
 - [A merge waited for its idle neighbor's election](merge-waited-for-an-idle-neighbor.md)
 - [Waiting digests kept gigabytes of replaced tables](digests-kept-replaced-tables.md)
+- [A leader that is cut off describes its range's old members](cut-off-leader-describes-old-members.md)
