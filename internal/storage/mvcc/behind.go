@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/seamkv/seam/internal/base/probe"
+
 	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
@@ -92,6 +94,7 @@ func (e *Engine) addToBuffer(cs *buffer.Changes, sections []section) error {
 		e.opts.Go(w.tend)
 	}
 	if w.held.Load() > int64(e.opts.maxBuffered()) {
+		defer probe.Span(probe.Task, probe.Now(), 11, 0)
 		return e.flushSealed()
 	}
 	return nil

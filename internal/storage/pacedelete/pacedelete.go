@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seamkv/seam/internal/base/probe"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -87,8 +89,10 @@ func (fs *FS) work() {
 		d := fs.queue[0]
 		fs.queue = fs.queue[1:]
 		fs.mu.Unlock()
+		t0 := probe.Now()
 		fs.shrink(d)
 		d.Close()
+		probe.Span(probe.Task, t0, 10, 0)
 		fs.mu.Lock()
 		fs.backlog -= d.size
 	}

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"fmt"
 	"slices"
+
+	"github.com/seamkv/seam/internal/base/probe"
 )
 
 const (
@@ -118,6 +120,7 @@ func (l *Log) flushOnce() error {
 		l.mark.tail.add(s.number, unpadded)
 		offset := s.offset(f.position)
 		f.bytes = padToPage(f.bytes, offset)
+		t0 := probe.Now()
 		err := s.write(f.bytes, offset)
 		if err == nil {
 			err = l.writeMark(sequence)
@@ -126,6 +129,8 @@ func (l *Log) flushOnce() error {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
 			return l.failure
 		}
+		twice := 1
+		probe.Span(probe.Sync, t0, twice, int32(len(f.bytes)))
 		l.sequence.Store(sequence)
 		if l.opts.Synced != nil {
 			l.opts.Synced(sequence)
