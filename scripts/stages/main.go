@@ -29,6 +29,7 @@ var (
 	base      = flag.Int64("base", 0, "")
 	forced    = flag.Bool("collect", true, "")
 	phases    = flag.String("phases", "", "")
+	seconds   = flag.Bool("seconds", false, "")
 	start     int64
 )
 
@@ -309,6 +310,10 @@ func table(name string, from, to int64) {
 		l, n := totals(rs), len(rs)
 		fmt.Printf("%s %.1f/%.1f/%.1f/%.1f typ%s\n slow%s |%s\n", title, q(l, .5), q(l, .9), q(l, .99), q(l, .999), means(rs[n*45/100:n*55/100]), means(rs[n*99/100:]), causes(rs[n*99/100:], 3))
 	}
+	if rs := between(0, from, to); len(slowOf(rs, 10)) > 0 {
+		slow := slowOf(rs, 10)
+		fmt.Printf("over 10 ms: %.2f%%%s |%s\n", 100*float64(len(slow))/float64(len(rs)), means(slow), causes(slow, 2))
+	}
 	for n := range procs {
 		pr := &procs[n]
 		user, sys, faults := pr.used(from, to)
@@ -353,9 +358,10 @@ func slowOf(rs []*request, limit float64) (slow []*request) {
 func main() {
 	flag.Parse()
 	sw := (*[8]atomic.Int64)(p.Map(dir+"/switches", 4096))
-	for sw[0].Store(*base); start == 0; start = sw[2].Load() {
+	for sw[0].Store(*base); start == 0; start = cmp.Or(sw[2].Load(), sw[3].Load()) {
 		time.Sleep(10 * time.Millisecond)
 	}
+	sw[3].Store(start)
 	at := func(s float64) int64 { return start + int64(s*sec) }
 	until := func(s float64) { time.Sleep(time.Duration(at(s) - p.Now())) }
 	stat := func() string {
@@ -420,6 +426,13 @@ func main() {
 		var a, b float64
 		fmt.Sscanf(ph, "%g-%g", &a, &b)
 		table(ph, at(a), at(b))
+	}
+	background(start, at(end))
+	for s := 0.; s < *length && *seconds; s++ {
+		if rs := between(0, at(s), at(s+1)); q(totals(rs), .99) > 10 {
+			slow := slowOf(rs, 10)
+			fmt.Printf("second %.0f p50 %.1f p99 %.0f slow %d%%:%s\n", s, q(totals(rs), .5), q(totals(rs), .99), 100*len(slow)/len(rs), causes(slow, 10))
+		}
 	}
 	fmt.Print("p99s")
 	for s := 0.; s < *length; s++ {
@@ -503,3 +516,35 @@ func main() {
 }
 
 func (s spans) index(e span) int { return slices.Index(s, e) }
+
+// background compares the milliseconds in which so many tasks of each kind ran, on all nodes.
+func background(from, to int64) {
+	for _, kind := range []int{3, 4, 8, 9, 10, 11} {
+		running := make([]int, (to-from)/ms+1)
+		for n := 1; n < 4; n++ {
+			for _, t := range procs[n].tasks[kind] {
+				for m := max(t.from-from, 0) / ms; m <= (min(t.to, to)-from)/ms; m++ {
+					running[m]++
+				}
+			}
+		}
+		var count, slow, syncs, squares [4]float64
+		for _, r := range between(0, from, to) {
+			k := min(running[(r.t[p.Due]-from)/ms], 3)
+			if count[k]++; r.total > 10 {
+				slow[k]++
+			}
+		}
+		for _, s := range procs[1].syncs.within(from, to) {
+			k := min(running[max(s.from-from, 0)/ms], 3)
+			syncs[k], squares[k] = syncs[k]+s.ms(), squares[k]+s.ms()*s.ms()
+		}
+		fmt.Printf("task %d share/slow/sync:", kind)
+		for k := range count {
+			if count[k] > 0 {
+				fmt.Printf(" %d: %.0f%%/%.1f%%/%.1f", k, 100*count[k]/float64(len(between(0, from, to))), 100*slow[k]/count[k], squares[k]/syncs[k])
+			}
+		}
+		fmt.Println()
+	}
+}
