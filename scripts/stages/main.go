@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -373,16 +374,20 @@ func main() {
 	before := stat()
 	_ = os.WriteFile("/tmp/stages.began"+os.Getenv("SUFFIX"), nil, 0o644)
 	list := strings.Split(*masks, ",")
+	order := slices.Clone(list)
 	turns := map[string]spans{}
-	for i, s := 0, *trials; s+1.5 <= cmp.Or(*trialsEnd, *length); i, s = i+1, s+1.5 {
-		mask := list[(i+i/len(list)/3)%len(list)]
+	for i, s := 0, *trials; s+.5 <= cmp.Or(*trialsEnd, *length); i, s = i+1, s+.5 {
+		if i%len(list) == 0 {
+			rand.Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
+		}
+		mask := order[i%len(list)]
 		n, _ := strconv.ParseInt(mask, 10, 64)
 		until(s)
 		sw[0].Store(n)
-		if until(s + 1); *forced {
+		if *forced {
 			sw[1].Store(int64(4*i + 1 + i/len(list)%*nodes))
 		}
-		turns[mask] = append(turns[mask], span{from: at(s + .2), to: at(s + 1.45)})
+		turns[mask] = append(turns[mask], span{from: at(s + .03), to: at(s + .49)})
 	}
 	var episodes spans
 	for _, step := range strings.Fields(*plan) {
@@ -510,7 +515,16 @@ func main() {
 			}
 		}
 		if n := len(turns[mask]); n > 0 {
-			fmt.Printf("mask %s x%d calm W %.2f/%.1f usual p99 %.1f R %.1f cores %.1f; mark %.0f slow/GC %d:%s %v\n", mask, n, q(calm, .5), q(calm, .99), q(p99s, .5), q(reads, .5), cpu/float64(n), q(marks, .5), 32*len(slow)/n, means(slow), worst)
+			_, _ = worst, slow
+			over := func(l float64) (n float64) {
+				for _, x := range calm {
+					if x > l {
+						n++
+					}
+				}
+				return 100 * n / float64(len(calm))
+			}
+			fmt.Printf("mask %s x%d W %.2f/%.2f/%.1f usual p99 %.1f over7 %.2f over10 %.2f R %.1f cores %.2f\n", mask, n, q(calm, .5), q(calm, .9), q(calm, .99), q(p99s, .5), over(7), over(10), q(reads, .5), cpu/float64(n))
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (l *Log) enqueueLocked(records []byte) uint64 {
 // callback ever runs again.
 func (l *Log) Flush() error {
 	for {
-		if err := l.flushOnce(); err != nil {
+		if err := l.flushOnceSo(probe.On(0)); err != nil {
 			return err
 		}
 		l.mu.Lock()
@@ -94,7 +94,31 @@ func (l *Log) Flush() error {
 }
 
 // flushOnce makes everything queued so far durable.
-func (l *Log) flushOnce() error {
+func (l *Log) flushOnce() error { return l.flushOnceSo(false) }
+
+type marking struct {
+	sequence  uint64
+	tail      tail
+	callbacks []func()
+}
+
+func (l *Log) markAside() {
+	for m := range l.toMark {
+		if err := l.writeMarkOf(m.sequence, &m.tail); err != nil {
+			panic(err)
+		}
+		l.opts.Synced(m.sequence)
+		for _, done := range m.callbacks {
+			done()
+		}
+		if len(m.callbacks) > 0 {
+			l.opts.CalledBack()
+		}
+		l.marked.Done()
+	}
+}
+
+func (l *Log) flushOnceSo(overlap bool) error {
 	l.flushMu.Lock()
 	defer l.flushMu.Unlock()
 	if l.failure != nil {
@@ -122,6 +146,23 @@ func (l *Log) flushOnce() error {
 		f.bytes = padToPage(f.bytes, offset)
 		t0 := probe.Now()
 		err := s.write(f.bytes, offset)
+		l.marked.Wait()
+		if err == nil && overlap {
+			if l.toMark == nil {
+				l.toMark = make(chan *marking, 1)
+				go l.markAside()
+			}
+			l.marked.Add(1)
+			l.marking.sequence, l.marking.tail, l.marking.callbacks = sequence, l.mark.tail, append(l.marking.callbacks[:0], f.callbacks...)
+			l.sequence.Store(sequence)
+			l.toMark <- &l.marking
+			probe.Span(probe.Sync, t0, 1, int32(len(f.bytes)))
+			l.cover(s, unpadded, int64(f.position-s.start))
+			l.mu.Lock()
+			l.flushing = frame{bytes: reuse(f.bytes), callbacks: f.callbacks[:0]}
+			l.mu.Unlock()
+			return nil
+		}
 		if err == nil {
 			err = l.writeMark(sequence)
 		}
@@ -136,6 +177,7 @@ func (l *Log) flushOnce() error {
 			l.opts.Synced(sequence)
 		}
 	}
+	l.marked.Wait()
 	for _, done := range f.callbacks {
 		done()
 	}
