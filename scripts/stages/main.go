@@ -432,6 +432,19 @@ func main() {
 		fmt.Sscanf(ph, "%g-%g", &a, &b)
 		table(ph, at(a), at(b))
 	}
+	var phase [20]int
+	var lagged []string
+	last := int64(0)
+	for _, r := range between(2, at(1), at(end)) {
+		if r.stages[0] > 3 {
+			phase[(r.t[p.Due]-start)/(50*ms)%20]++
+			if r.t[p.Due] > last+30*ms && len(lagged) < 40 {
+				lagged = append(lagged, fmt.Sprintf("%.3f:%.0f", float64(r.t[p.Due]-start)/sec, r.stages[0]))
+			}
+			last = r.t[p.Due]
+		}
+	}
+	fmt.Println("lagged", phase, lagged)
 	background(start, at(end))
 	for s := 0.; s < *length && *seconds; s++ {
 		if rs := between(0, at(s), at(s+1)); q(totals(rs), .99) > 10 {
