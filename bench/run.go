@@ -274,10 +274,9 @@ func (r *run) takeProfiles(ctx context.Context, n *node) {
 
 // disturb takes one node after another away, while there is time to bring it back.
 func (r *run) disturb(ctx context.Context) error {
-	first, _ := time.ParseDuration(os.Getenv("FIRST"))
 	start := time.Now()
 	for i := 0; len(r.faults) > 0; i++ {
-		due := max(cmp.Or(first, r.faultEvery/3)+time.Duration(i)*r.faultEvery, time.Since(start))
+		due := max(r.faultEvery/3+time.Duration(i)*r.faultEvery, time.Since(start))
 		if due+r.faultFor >= r.duration || !sleep(ctx, due-time.Since(start)) {
 			break
 		}

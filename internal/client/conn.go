@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -74,7 +72,6 @@ type outbox struct {
 
 func newConn(n *node) *conn {
 	cn := &conn{n: n, opened: make(chan struct{}), work: make(chan struct{}, 1)}
-	cn.tag = uint64(probe.Now()) & (1<<18 - 1) << 27
 	cn.ctx, cn.cancel = context.WithCancelCause(n.c.lifetime)
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
@@ -287,7 +284,6 @@ func (cn *conn) read() error {
 		cn.mu.Lock()
 		for i := range in.answers {
 			a := &in.answers[i]
-			probe.At(probe.Received, a.tag, 0)
 			a.meet(cn.pending.take(a.tag))
 			cn.windows.of(a.tag).answered(a.tag, a.failure(), cn.watch.roundTrip, a.transactionTook(now))
 			cn.timeAnswer(a.tag)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/txn/plan"
 )
@@ -27,7 +25,6 @@ func itemOf(key []byte, item *seampb.Item) Item {
 // Result is the answer to an operation on one key. It is also filled in when
 // the error is [ErrConditionFailed].
 type Result struct {
-	Tag uint64
 	// Timestamp is when the write committed, or the moment that the read saw.
 	Timestamp int64
 	// Item is what a read found, or what the key held before a write, if Found.
@@ -270,11 +267,6 @@ func (k *call) resultOf(resp *seampb.Response, err error) (Result, error) {
 		return Result{}, err
 	}
 	r := Result{Timestamp: resp.Timestamp, Total: resp.Total, Skipped: int(resp.Skipped), ByFollower: resp.ByFollower}
-	if r.Tag = k.req.Tag; probe.Sampled(k.req.Tag) {
-		d := probe.Now() - int64(k.c.clock.mono())
-		probe.Add(probe.Began, k.req.Tag, int64(k.began)+d, 0, 0)
-		probe.Add(probe.Sent, k.req.Tag, int64(k.sent)+d, 0, 0)
-	}
 	if resp.Item != nil {
 		r.Item, r.Found = itemOf(k.key, resp.Item), true
 	}

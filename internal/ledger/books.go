@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/ledger/oracle"
 )
@@ -101,11 +99,6 @@ func (l *lane) admit(o *op) (now time.Duration, err error) {
 // finish measures a request. One that failed counts as taking the whole timeout.
 func (l *lane) finish(o *op, err error) {
 	now := l.now()
-	if probe.Sampled(o.tag) {
-		t := probe.Now()
-		probe.Add(probe.Due, o.tag, t-int64(now-o.due), int(o.class-write), 0)
-		probe.Add(probe.Done, o.tag, t, 0, 0)
-	}
 	note := outcome{o, now - o.due, o.second, o.class, o.source, o.popular, err != nil, err == nil && now <= l.end}
 	if err != nil {
 		l.failures.add(err)

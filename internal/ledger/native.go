@@ -75,7 +75,6 @@ func (o *op) answer(r client.Result, err error) {
 	if o != nil { // or the compiler would find that out by a load, and wait for it
 		prefetch.Value(&o.flight)
 	}
-	o.tag = r.Tag
 	o.judge(resultOf(&r, err))
 }
 

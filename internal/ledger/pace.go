@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/base/sleep"
 	"github.com/seamkv/seam/internal/base/zipf"
 	"github.com/seamkv/seam/internal/ledger/oracle"
@@ -54,7 +53,6 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	r.monitor.begin(Running, int64(r.Duration), lanes)
 	cost, start := Cost{}.since(), r.now() // no request falls due before there is a lane to send it
 	r.archive.start = start
-	probe.Switches[2].Store(probe.Now())
 	stops := []func(){
 		every(sampleEvery, func() { r.timeline.sample(r.now()) }),
 		every(min(time.Second, r.Duration/4+time.Millisecond), func() { r.settle(lanes) }),

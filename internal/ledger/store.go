@@ -53,7 +53,6 @@ const (
 
 // Request is a request about one key.
 type Request struct {
-	tag                uint64
 	Kind               Kind
 	Key, Value, Expect []byte
 	// At makes a Get a follower read of the state at that timestamp.

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/base/sleep"
 )
 
@@ -54,7 +53,6 @@ func Run(ctx context.Context, most uint64) {
 		garbage := min(heap.garbage, heap.allocated-collected) // what is yet to be swept does not count
 		fillsSoon := nextSecond*uint64(runtimePeriod/time.Second) > most
 		if last = heap; garbage >= heap.live && (garbage+nextSecond > most || !fillsSoon && time.Now().After(due)) {
-			probe.Add(probe.Collect, uint64(probe.Now()), probe.Now()+400e6, 0, int32(heap.live>>20))
 			begin()
 		} else if used := heap.live + heap.garbage; nextSecond >= busyBytes {
 			huge.prefault(used, used+min(2*nextSecond, most/8))

@@ -5,8 +5,6 @@ import "github.com/seamkv/seam/internal/kv/storeenv"
 // Group is one replica's part in its range's Raft group. It owns the five parts, starts and stops them together, and
 // takes each message, tick and applied entry to those that it concerns. They lie within it, so a replica is one object in memory.
 type Group struct {
-	ackedIndex uint64
-	ackedAt    int64
 	steady
 	elector    Elector
 	replicator Replicator
@@ -75,4 +73,3 @@ func (g *Group) LeaderStore() uint64 { return g.config.storeOf(g.elector.lead) }
 
 // HasLoggedChanges reports whether Log.Changes would yield any.
 func (g *Group) HasLoggedChanges() bool { return len(g.log.changes) > 0 }
-func (g *Group) AckedAt() int64         { return g.ackedAt }

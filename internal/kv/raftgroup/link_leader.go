@@ -26,7 +26,6 @@ type sending struct {
 	reviewed, forgotten int
 	// answered is after the highest number that has been acknowledged.
 	answered uint64
-	FrameAt  int64
 }
 
 type sentAppend struct {
@@ -63,9 +62,6 @@ func (l *Link) takeAcks(lo, hi uint64) {
 	at, answer := int(lo-l.first), wire.Message{Kind: wire.Message_APPEND_RESPONSE}
 	prefetch.Each(l.sent[at:hi-l.first], ackDepth, func(s *sentAppend, depth int) { s.g.Prefetch(depth) }, func(s *sentAppend) {
 		if s.acked = true; s.stillLeads() {
-			if s.last > s.g.ackedIndex {
-				s.g.ackedIndex, s.g.ackedAt = s.last, l.FrameAt
-			}
 			answer.From, answer.Index = s.replica, s.last
 			if s.g.replicator.stepFromFollower(l.Peer, &answer); at < l.reviewed {
 				s.g.replicator.watchFollowers()

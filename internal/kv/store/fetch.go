@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
 )
 
@@ -39,7 +38,6 @@ type fetch struct {
 // fetchFor routes a call again once its data has been fetched. Nothing that was
 // found out about it is kept, not even its replica (R24).
 func (s *Store) fetchFor(c admission.Call, read admission.Fetch) {
-	probe.At(probe.Fetched, c.Request.Tag, 0)
 	c.Fetched = true
 	s.callFetches.submit(fetch{
 		read: read,

@@ -14,7 +14,6 @@ type links struct {
 	peers map[uint64]*peerLinks
 	// round counts the times that the inbox was taken.
 	round uint64
-	at    int64
 	// busy are the links that have something to say, or to wait for. due is the first time at which one must be flushed, or 0.
 	busy []*raftgroup.Link
 	due  time.Duration
@@ -98,9 +97,7 @@ func (w *worker) stepFrame(p *peerLinks, f *wire.Frame) {
 	if f.FromWorker >= uint32(len(p.byWorker)) {
 		return
 	}
-	l := w.linkTo(p, int(f.FromWorker))
-	l.FrameAt = w.links.at
-	l.Step(f)
+	w.linkTo(p, int(f.FromWorker)).Step(f)
 	room := &w.links.unpacked
 	for appends, more := f.Read(), true; more; {
 		group := w.links.delivered[:0]

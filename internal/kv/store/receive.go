@@ -6,7 +6,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/peers"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
@@ -22,7 +21,6 @@ type delivery struct {
 	*wire.Message
 	frame *wire.Frame
 	from  raftgroup.Sender
-	at    int64
 	// to is filled in by the worker, and is nil if it had no such replica.
 	to *replica.Replica
 }
@@ -101,7 +99,7 @@ func (w *worker) accept(b *wire.Batch) {
 		for i, f := range b.Frames {
 			if myFrame(f) && in.bytes < maxInboxBytes {
 				b.Frames[i] = nil
-				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from, at: probe.Now()}), in.bytes+frameWeight(f)
+				in.messages, in.bytes = append(in.messages, delivery{frame: f, from: from}), in.bytes+frameWeight(f)
 				if len(f.Appends)+len(f.Committed)+len(f.Kept) == 0 {
 					in.acks++
 				}
@@ -138,7 +136,6 @@ func (w *worker) deliver(deliveries []delivery) {
 			return
 		}
 		w.stepAll(deliveries[:at])
-		w.links.at = deliveries[at].at
 		w.stepFrame(w.peer(deliveries[at].from.Store), deliveries[at].frame)
 		deliveries = deliveries[at+1:]
 	}

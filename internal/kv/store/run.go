@@ -3,12 +3,8 @@ package store
 import (
 	"cmp"
 	"errors"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/seamkv/seam/internal/base/probe"
 )
 
 // Running is a store on real goroutines and clocks.
@@ -75,7 +71,6 @@ func (r *Running) Stop() error {
 // machine is the real Runtime.
 type machine struct {
 	started time.Time
-	wokenAt [64]atomic.Int64
 	wakes   []chan struct{} // one for each loop
 	flushes chan func()
 	failed  chan error
@@ -96,10 +91,7 @@ func (m *machine) Go(task Task, fn func()) {
 		default:
 		}
 	}
-	m.work.Go(func() {
-		defer probe.Span(probe.Task, probe.Now(), int(task), 0)
-		fn()
-	})
+	m.work.Go(fn)
 }
 
 func (m *machine) runFlushes() {
@@ -114,7 +106,6 @@ func (m *machine) runFlushes() {
 }
 
 func (m *machine) Wake(loop int) {
-	m.wokenAt[loop].CompareAndSwap(0, probe.Now())
 	select {
 	case m.wakes[loop] <- struct{}{}:
 	default:
@@ -124,7 +115,6 @@ func (m *machine) Wake(loop int) {
 func (m *machine) runLoop(s *Store, loop int) {
 	timer, setFor := time.NewTimer(0), time.Duration(0)
 	defer timer.Stop()
-	var ended int64
 	for {
 		select {
 		case <-m.stop:
@@ -133,15 +123,7 @@ func (m *machine) runLoop(s *Store, loop int) {
 		case <-timer.C:
 			setFor = 0
 		}
-		probe.GiveWay()
-		if at := m.wokenAt[loop].Swap(0); at != 0 {
-			probe.Span(probe.RoundWake, max(at, ended), loop, 0)
-		}
-		next := s.Run(loop)
-		if ended = probe.Now(); probe.On(0) && len(m.wakes[loop]) > 0 {
-			runtime.Gosched()
-		}
-		if now := m.Mono(); next <= now {
+		if next, now := s.Run(loop), m.Mono(); next <= now {
 			m.Wake(loop)
 		} else if next != setFor {
 			setFor = next

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/replica"
 )
 
@@ -123,7 +122,6 @@ func (s *scheduler) nextRound(next time.Duration) time.Duration {
 // beginWrite has a busy worker gather. A quiet one would only pay for the timer.
 func (s *scheduler) beginWrite(now time.Duration) {
 	busy := now < s.wroteAt+gatherFrom && !s.inWave(now)
-	probe.Span(probe.WriteBegun, 0, s.loop, 0)
 	s.wroteAt = now
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -134,7 +132,6 @@ func (s *scheduler) beginWrite(now time.Duration) {
 
 // endWrite is called from anywhere, once a write is durable.
 func (s *scheduler) endWrite(lw *logWrite) {
-	probe.Span(probe.WriteEnded, 0, s.loop, 0)
 	s.deposit(func(in *inbox) {
 		in.durable, in.posts = append(in.durable, lw), append(in.posts, lw.callbacks...)
 		if s.writing--; s.writing == 0 {

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/base/version"
 	"github.com/seamkv/seam/internal/kv/arena"
 	"github.com/seamkv/seam/internal/kv/eval"
@@ -45,7 +44,6 @@ func (s *Store) SubmitIn(requests []arena.Request, to Responder) {
 	defer r.end()
 	for _, request := range requests {
 		c := admission.Call{Request: request.Request, Arena: request.Arena, To: to}
-		probe.At(probe.Submitted, c.Request.Tag, 0)
 		if invalid := eval.Validate(c.Request); invalid != nil {
 			c.Respond(&seampb.Response{Error: invalid})
 		} else if s.Ended() {
@@ -133,7 +131,6 @@ func (s *Store) enqueue(calls []assignedCall) {
 				case len(in.calls) >= maxInboxCalls:
 					refused = append(refused, c.Call)
 				default:
-					probe.At(probe.Enqueued, c.Request.Tag, 0)
 					in.calls = append(in.calls, c)
 				}
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/replica"
 	"github.com/seamkv/seam/internal/kv/replica/admission"
@@ -106,10 +105,7 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 	w.store.world.RLock()
 	defer w.store.world.RUnlock()
 	w.now = w.noteProgress()
-	t0 := probe.Now()
-	tid, cpu := probe.Thread()
 	since := w.takeInputs()
-	t1 := probe.Now()
 
 	w.active, w.scheduled = w.scheduled, w.active[:0]
 	prefetch.Each(w.active, replica.PrefetchDepth, func(r **replica.Replica, depth int) {
@@ -123,18 +119,11 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 		(*r).Raft().Advance()
 	})
 	w.flush() // the followers and the disk get to work while this store applies
-	t2 := probe.Now()
 	if err := w.applyActive(); err != nil {
 		return nil, 0, err
 	}
 	w.flush()
 
-	tid2, cpu2 := probe.Thread()
-	if cpu = (cpu2 - cpu) / 1000; tid != tid2 {
-		cpu = -1
-	}
-	probe.Add(probe.RoundPart, uint64(t1-t0), t2, w.loop, int32((t2-t1)/1000))
-	probe.Span(probe.Round, t0, w.loop, int32(cpu))
 	if since != 0 {
 		waited := w.store.runtime.Mono() - since
 		w.store.control.pressure.note(waited)
@@ -169,10 +158,7 @@ func (w *worker) takeInputs() time.Duration {
 		in.calls[i].Prefetch()
 	}
 	w.scheduler.noteCalls(in.calls, w.now)
-	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) {
-		probe.At(probe.Handled, c.Request.Tag, w.loop)
-		c.replica.Requests().Handle(c.Call)
-	})
+	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
 	due := make([]timer, 0, maxTimers)
 	if len(in.calls) > 0 && len(w.timers) > 0 && w.now < w.timers[0].at+timersOverdue {
 		due = due[:0:fewTimers]
@@ -229,7 +215,6 @@ func (w *worker) nextRound() time.Duration {
 // runExclusively runs steps while no worker is in a round, so that they may use
 // any replica. The workers flush what they leave behind.
 func (s *Store) runExclusively(steps []func() error) error {
-	defer probe.Span(probe.Exclusive, probe.Now(), 0, 0)
 	s.world.Lock()
 	defer s.world.Unlock()
 	now := s.runtime.Mono()

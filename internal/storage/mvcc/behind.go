@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"github.com/seamkv/seam/internal/storage/buffer"
 )
 
@@ -94,7 +92,6 @@ func (e *Engine) addToBuffer(cs *buffer.Changes, sections []section) error {
 		e.opts.Go(w.tend)
 	}
 	if w.held.Load() > int64(e.opts.maxBuffered()) {
-		defer probe.Span(probe.Task, probe.Now(), 11, 0)
 		return e.flushSealed()
 	}
 	return nil

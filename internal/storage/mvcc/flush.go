@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -104,7 +102,6 @@ func (e *Engine) flushThrough(number uint64) error {
 // flushBuffer may be told to write one table that encloses all others. To place any other, Pebble
 // may read the table around it. So that is how a store with a bad page goes on.
 func (e *Engine) flushBuffer(b *buffer.Buffer, enclosing bool) (err error) {
-	defer probe.Span(probe.Task, probe.Now(), 9, 0)
 	f := &flushJob{e: e, cursor: b.Cursor(nil), enclosing: enclosing, fleeting: map[string]bool{}, apart: e.newSeparator()}
 	defer func() {
 		if err != nil {

@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -89,7 +87,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = e.failure.Met(info.Details) },
 			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(info pebble.CompactionInfo) {
-				probe.Span(probe.Task, probe.Now()-int64(info.TotalDuration), 8, 0)
 				e.noteReshaped()
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -89,10 +87,8 @@ func (fs *FS) work() {
 		d := fs.queue[0]
 		fs.queue = fs.queue[1:]
 		fs.mu.Unlock()
-		t0 := probe.Now()
 		fs.shrink(d)
 		d.Close()
-		probe.Span(probe.Task, t0, 10, 0)
 		fs.mu.Lock()
 		fs.backlog -= d.size
 	}

@@ -3,8 +3,6 @@ package raftlog
 import (
 	"fmt"
 	"slices"
-
-	"github.com/seamkv/seam/internal/base/probe"
 )
 
 const (
@@ -80,7 +78,7 @@ func (l *Log) enqueueLocked(records []byte) uint64 {
 // callback ever runs again.
 func (l *Log) Flush() error {
 	for {
-		if err := l.flushOnceSo(probe.On(0)); err != nil {
+		if err := l.flushOnce(); err != nil {
 			return err
 		}
 		l.mu.Lock()
@@ -94,31 +92,7 @@ func (l *Log) Flush() error {
 }
 
 // flushOnce makes everything queued so far durable.
-func (l *Log) flushOnce() error { return l.flushOnceSo(false) }
-
-type marking struct {
-	sequence  uint64
-	tail      tail
-	callbacks []func()
-}
-
-func (l *Log) markAside() {
-	for m := range l.toMark {
-		if err := l.writeMarkOf(m.sequence, &m.tail); err != nil {
-			panic(err)
-		}
-		l.opts.Synced(m.sequence)
-		for _, done := range m.callbacks {
-			done()
-		}
-		if len(m.callbacks) > 0 {
-			l.opts.CalledBack()
-		}
-		l.marked.Done()
-	}
-}
-
-func (l *Log) flushOnceSo(overlap bool) error {
+func (l *Log) flushOnce() error {
 	l.flushMu.Lock()
 	defer l.flushMu.Unlock()
 	if l.failure != nil {
@@ -144,25 +118,7 @@ func (l *Log) flushOnceSo(overlap bool) error {
 		l.mark.tail.add(s.number, unpadded)
 		offset := s.offset(f.position)
 		f.bytes = padToPage(f.bytes, offset)
-		t0 := probe.Now()
 		err := s.write(f.bytes, offset)
-		l.marked.Wait()
-		if err == nil && overlap {
-			if l.toMark == nil {
-				l.toMark = make(chan *marking, 1)
-				go l.markAside()
-			}
-			l.marked.Add(1)
-			l.marking.sequence, l.marking.tail, l.marking.callbacks = sequence, l.mark.tail, append(l.marking.callbacks[:0], f.callbacks...)
-			l.sequence.Store(sequence)
-			l.toMark <- &l.marking
-			probe.Span(probe.Sync, t0, 1, int32(len(f.bytes)))
-			l.cover(s, unpadded, int64(f.position-s.start))
-			l.mu.Lock()
-			l.flushing = frame{bytes: reuse(f.bytes), callbacks: f.callbacks[:0]}
-			l.mu.Unlock()
-			return nil
-		}
 		if err == nil {
 			err = l.writeMark(sequence)
 		}
@@ -170,14 +126,11 @@ func (l *Log) flushOnceSo(overlap bool) error {
 			l.failure = fmt.Errorf("writing raft log: %w", err)
 			return l.failure
 		}
-		twice := 1
-		probe.Span(probe.Sync, t0, twice, int32(len(f.bytes)))
 		l.sequence.Store(sequence)
 		if l.opts.Synced != nil {
 			l.opts.Synced(sequence)
 		}
 	}
-	l.marked.Wait()
 	for _, done := range f.callbacks {
 		done()
 	}

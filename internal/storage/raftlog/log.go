@@ -123,9 +123,6 @@ type Log struct {
 	flushMu sync.Mutex
 	failure error
 	mark    mark
-	toMark  chan *marking
-	marking marking
-	marked  sync.WaitGroup
 
 	maintainMu sync.Mutex
 	nextNumber uint64

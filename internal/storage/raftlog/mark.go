@@ -8,8 +8,6 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seamkv/seam/internal/base/diskfile"
@@ -163,28 +161,22 @@ func (l *Log) Adopt() error {
 }
 
 // writeMark durably records that the frame with a sequence, which ends the tail, is durable.
-func (l *Log) writeMark(sequence uint64) error { return l.writeMarkOf(sequence, &l.mark.tail) }
-
-func (l *Log) writeMarkOf(sequence uint64, t *tail) error {
-	if probe.On(4) {
-		return nil
-	}
+func (l *Log) writeMark(sequence uint64) error {
 	m, le := &l.mark, binary.LittleEndian
 	if m.file == nil || sequence == m.sequence {
 		return nil
 	}
 	clear(m.head[:]) // WriteAt may change its argument
-	head, sum := m.head[:], checksum(t.parity[:])
+	head, sum := m.head[:], checksum(m.tail.parity[:])
 	le.PutUint64(head, sequence)
 	le.PutUint32(head[8:], checksum(head[:8]))
-	le.PutUint64(head[12:], t.segment)
-	le.PutUint64(head[20:], uint64(t.size))
+	le.PutUint64(head[12:], m.tail.segment)
+	le.PutUint64(head[20:], uint64(m.tail.size))
 	le.PutUint32(head[28:], sum)
 	le.PutUint32(head[32:], m.sum)
 	le.PutUint32(head[36:], checksum(head[:36]))
 	m.sequence, m.page, m.sum = sequence, 1-m.page, sum
-	if probe.On(1) {
-	} else if _, err := m.file.WriteAt(t.parity[:], int64(markPages+m.page)*pageBytes); err != nil {
+	if _, err := m.file.WriteAt(m.tail.parity[:], int64(markPages+m.page)*pageBytes); err != nil {
 		return err
 	}
 	if _, err := m.file.WriteAt(head, int64(m.page)*pageBytes); err != nil {

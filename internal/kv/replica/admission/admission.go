@@ -32,7 +32,6 @@ import (
 
 // Group is the replica's Raft group, as package raftgroup describes it.
 type Group interface {
-	AckedAt() int64
 	ProposeChange(c *wire.Change) (index uint64, ok bool)
 	ProposeWrites(writes *wire.Writes) (index uint64, ok bool)
 

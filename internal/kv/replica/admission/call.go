@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/probe"
-
 	"github.com/seamkv/seam/api/seampb"
 	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/arena"
@@ -84,7 +82,6 @@ func (c *Call) unlimited() bool {
 // After an error the arena is not released, since the log or a fetch may still have the request.
 func (c Call) Respond(response *seampb.Response) {
 	c.address(response)
-	probe.At(probe.Answered, response.Tag, 0)
 	done := c.Arena != nil && response.Error == nil
 	if c.To.Respond(response); done {
 		c.Arena.Release()

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/arena"
 )
 
@@ -45,9 +44,6 @@ func (r *Replies) Add(c Call, response *seampb.Response) {
 // Send answers the calls that have gathered.
 func (r *Replies) Send() {
 	if len(r.answers) > 0 {
-		for _, a := range r.answers {
-			probe.At(probe.Answered, a.Response.Tag, 0)
-		}
 		r.answers[0].To.(BulkResponder).RespondAll(r.answers)
 	}
 	arena.ReleaseAll(r.arenas)

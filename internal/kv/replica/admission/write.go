@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/seamkv/seam/api/seampb"
-	"github.com/seamkv/seam/internal/base/probe"
 	"github.com/seamkv/seam/internal/kv/controller"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/rangestate"
@@ -203,11 +202,6 @@ func (q *Queue) TakeProposal(at rangestate.Position) *Proposal {
 			q.proposed[0], q.proposed = nil, q.proposed[1:]
 		}
 		if p.Position == at {
-			for _, c := range p.calls {
-				if probe.Sampled(c.Request.Tag) {
-					probe.Add(probe.Acked, c.Request.Tag, q.raft.AckedAt(), 0, 0)
-				}
-			}
 			q.commits.note(q.host.Now() - p.at)
 			q.pace.note(p.at, q.appliedAt)
 			return p
