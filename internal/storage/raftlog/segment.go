@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"github.com/seamkv/seam/internal/base/trial"
 	"io"
 	"slices"
 	"sort"
@@ -74,7 +75,7 @@ func (s *segment) write(b []byte, offset int64) error {
 	if _, err := s.file.WriteAt(b, offset); err != nil {
 		return err
 	}
-	return s.file.SyncData()
+	return trial.SyncData(s.file)
 }
 
 // read fills b. If it may wait, it is safe while the file is being closed.
