@@ -1,9 +1,6 @@
 package client
 
-import (
-	"github.com/seamkv/seam/internal/base/trial"
-	"time"
-)
+import "time"
 
 // A packet costs a node about half of what a request does. So while packets queue at a node anyway, a connection
 // that has a few requests at a time writes less often. journal/decisions/many-clients.md has the gain and the cost.
@@ -64,7 +61,7 @@ func (cn *conn) holds() bool {
 	}
 	now := cn.n.c.clock.mono()
 	left := l.wroteAt + l.gap - now
-	if left <= 0 || trial.On(14) || cn.watch.ping || len(cn.queue.bytes) >= enoughBytes {
+	if left <= 0 || cn.watch.ping || len(cn.queue.bytes) >= enoughBytes {
 		if l.wroteAt = now; l.wantsPing && l.pingedAt == 0 {
 			l.wantsPing, l.pingedAt, cn.watch.ping = false, now, true
 		}

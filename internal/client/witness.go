@@ -1,7 +1,6 @@
 package client
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"slices"
 	"sync"
 	"time"
@@ -45,7 +44,7 @@ type inquiry struct {
 func (k *call) sendTo(n *node, sender *Batch) *seampb.Error {
 	read := k.req.Read
 	if read == nil || read.Mode != seampb.Read_CURRENT || read.Shape != seampb.Read_GET ||
-		k.inquiry != nil || k.target.addr != "" || k.store != k.route.Leader || n.connection().crowding.at(k.sent) || trial.On(11) {
+		k.inquiry != nil || k.target.addr != "" || k.store != k.route.Leader || n.connection().crowding.at(k.sent) {
 		return n.send(k, sender)
 	}
 	var room [maxWitnesses]*node

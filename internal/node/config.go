@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/seamkv/seam/internal/base/trial"
 	"log/slog"
 	"net"
 	"os"
@@ -133,9 +132,6 @@ func (c *Config) complete() error {
 	c.Machine, c.Zone = asText(c.Machine), asText(c.Zone)
 	if c.Settings == (settings.Settings{}) {
 		c.Settings = settings.Default()
-	}
-	if trial.Workers != 0 {
-		c.Workers = trial.Workers
 	}
 	if c.Workers == 0 {
 		// They must keep up while a peer is away, and this node leads half as much again (journal/decisions/steady-tail.md).

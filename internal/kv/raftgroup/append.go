@@ -32,9 +32,6 @@ type Appended struct {
 	cuts uint32
 }
 
-// Prefetch is the group's.
-func (a Appended) Prefetch(depth int) { a.g.Prefetch(depth) }
-
 // Durable is called once for each append, in order, when it has become so.
 func (a Appended) Durable() {
 	g := a.g

@@ -1,9 +1,5 @@
 package raftgroup
 
-import (
-	"github.com/seamkv/seam/internal/base/trial"
-)
-
 // maxLate is the most entries that a follower leaves for later. More would gain nothing, and slow its election.
 const maxLate = 32
 
@@ -21,9 +17,6 @@ func (g *Group) HasBacklog() bool {
 func (g *Group) NextEntries() [][]byte {
 	if !g.CanApply() {
 		return nil
-	}
-	if trial.On(8) {
-		return g.log.entries.InMemory(g.log.applied.Index+1, min(g.log.applicable(), g.log.applied.Index+2*maxLate)+1)
 	}
 	return g.log.entries.InMemory(g.log.applied.Index+1, min(g.log.applicable(), g.log.applied.Index+maxLate/4)+1)
 }

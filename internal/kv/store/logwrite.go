@@ -1,10 +1,8 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"time"
 
-	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/kv/raftgroup"
 	"github.com/seamkv/seam/internal/kv/wire"
 	"github.com/seamkv/seam/internal/storage/raftlog"
@@ -109,11 +107,9 @@ func (l *logWriter) endWrites() {
 const maxSpareWrites = 16
 
 func (w *worker) takeDurable(lw *logWrite) {
-	prefetch.Each(lw.appended, 2, func(a *raftgroup.Appended, depth int) {
-		if trial.On(7) {
-			a.Prefetch(depth)
-		}
-	}, (*raftgroup.Appended).Durable)
+	for _, a := range lw.appended {
+		a.Durable()
+	}
 	for _, p := range lw.promises {
 		if p.frame != nil {
 			p.frame.Release()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"math"
 	"slices"
 
@@ -41,11 +40,6 @@ func (s *routing) routeWrites() {
 	var holders [routeGroup]*replica.Replica
 	for group := range slices.Chunk(s.writes, routeGroup) {
 		s.findHolders(group, holders[:])
-		for _, r := range holders[:len(group)] {
-			if trial.On(7) {
-				r.PrefetchForRead(0)
-			}
-		}
 		for i, c := range group {
 			if r := holders[i]; r == nil {
 				continue

@@ -3,13 +3,8 @@ package store
 import (
 	"cmp"
 	"errors"
-	"github.com/seamkv/seam/internal/base/trial"
-	"runtime"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
 )
 
 // Running is a store on real goroutines and clocks.
@@ -20,7 +15,7 @@ type Running struct {
 
 // Start opens a store and runs its loops. It supplies cfg.Runtime itself.
 func Start(cfg Config) (*Running, error) {
-	m := &machine{started: cmp.Or(cfg.Epoch, time.Now()), failed: make(chan error, 1), stop: make(chan struct{}), flushes: make(chan func()), reads: make(chan func())}
+	m := &machine{started: cmp.Or(cfg.Epoch, time.Now()), failed: make(chan error, 1), stop: make(chan struct{}), flushes: make(chan func())}
 	for range max(cfg.Workers, 1) + 1 {
 		m.wakes = append(m.wakes, make(chan struct{}, 1))
 	}
@@ -32,9 +27,7 @@ func Start(cfg Config) (*Running, error) {
 	for loop := range s.Loops() {
 		m.work.Go(func() { m.runLoop(s, loop) })
 	}
-	m.work.Go(func() { m.serve(m.flushes) })
-	m.work.Go(func() { m.serve(m.reads) })
-	m.work.Go(func() { m.serve(m.reads) })
+	m.work.Go(m.runFlushes)
 	return &Running{s, m}, nil
 }
 
@@ -77,12 +70,12 @@ func (r *Running) Stop() error {
 
 // machine is the real Runtime.
 type machine struct {
-	started        time.Time
-	wakes          []chan struct{} // one for each loop
-	flushes, reads chan func()
-	failed         chan error
-	stop           chan struct{}
-	work           sync.WaitGroup
+	started time.Time
+	wakes   []chan struct{} // one for each loop
+	flushes chan func()
+	failed  chan error
+	stop    chan struct{}
+	work    sync.WaitGroup
 }
 
 func (m *machine) Wall() int64         { return time.Now().UnixNano() }
@@ -98,20 +91,13 @@ func (m *machine) Go(task Task, fn func()) {
 		default:
 		}
 	}
-	if task == TaskRead && trial.On(4) {
-		select {
-		case m.reads <- fn:
-			return
-		default:
-		}
-	}
 	m.work.Go(fn)
 }
 
-func (m *machine) serve(tasks chan func()) {
+func (m *machine) runFlushes() {
 	for {
 		select {
-		case flush := <-tasks:
+		case flush := <-m.flushes:
 			flush()
 		case <-m.stop:
 			return
@@ -124,61 +110,12 @@ func (m *machine) Wake(loop int) {
 	case m.wakes[loop] <- struct{}{}:
 	default:
 	}
-	if b := &bells[loop].state; b.Load() == 1 && b.CompareAndSwap(1, 0) {
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(b)), 129, 1, 0, 0, 0)
-	}
-}
-
-var bells [16]struct {
-	state atomic.Uint32
-	_     [124]byte
-}
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
-
-//go:nosplit
-func futexWait(word *atomic.Uint32, d time.Duration) {
-	ts := syscall.Timespec{Nsec: int64(d)}
-	entersyscallblock()
-	_, _, _ = syscall.RawSyscall6(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(word)), 128, 1, uintptr(unsafe.Pointer(&ts)), 0, 0)
-	exitsyscall()
 }
 
 func (m *machine) runLoop(s *Store, loop int) {
 	timer, setFor := time.NewTimer(0), time.Duration(0)
 	defer timer.Stop()
-	bell := &bells[loop]
-	for locked, next := false, time.Duration(0); ; {
-		if want := trial.On(5); want != locked {
-			if locked = want; locked {
-				runtime.LockOSThread()
-			} else {
-				runtime.UnlockOSThread()
-			}
-		}
-		if trial.On(6) && loop < len(m.wakes)-1 {
-			bell.state.Store(1)
-			if left := min(next-m.Mono(), 50*time.Millisecond); len(m.wakes[loop]) == 0 && left > 0 {
-				futexWait(&bell.state, left)
-			}
-			bell.state.Store(0)
-			select {
-			case <-m.stop:
-				return
-			case <-m.wakes[loop]:
-			default:
-			}
-			next, setFor = s.Run(loop), 0
-			if !trial.On(6) {
-				m.Wake(loop)
-			}
-			timer.Stop()
-			continue
-		}
+	for {
 		select {
 		case <-m.stop:
 			return
@@ -186,8 +123,7 @@ func (m *machine) runLoop(s *Store, loop int) {
 		case <-timer.C:
 			setFor = 0
 		}
-		next = s.Run(loop)
-		if now := m.Mono(); next <= now || setFor == 0 && false {
+		if next, now := s.Run(loop), m.Mono(); next <= now {
 			m.Wake(loop)
 		} else if next != setFor {
 			setFor = next

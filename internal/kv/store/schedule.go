@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"slices"
 	"sync"
 	"time"
@@ -122,15 +121,12 @@ func (s *scheduler) nextRound(next time.Duration) time.Duration {
 
 // beginWrite has a busy worker gather. A quiet one would only pay for the timer.
 func (s *scheduler) beginWrite(now time.Duration) {
-	busy := (now < s.wroteAt+gatherFrom || trial.On(21)) && !s.inWave(now)
+	busy := now < s.wroteAt+gatherFrom && !s.inWave(now)
 	s.wroteAt = now
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.writing, s.gatherUntil = s.writing+1, 0; busy {
 		s.gatherUntil, s.gathered = now+gatherAtMost, true
-		if trial.On(21) {
-			s.gatherUntil = now + 3*time.Millisecond
-		}
 	}
 }
 

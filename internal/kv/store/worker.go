@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -140,9 +139,6 @@ func (w *worker) round() (steps []func() error, next time.Duration, err error) {
 func (w *worker) takeInputs() time.Duration {
 	in := w.scheduler.beginRound(w.spare, w.hasLogWork())
 	w.links.round++
-	if trial.On(17) {
-		in.prefetch()
-	}
 	w.replays.resume(w.now, w.store.Pressure(), w.scheduler.late.wasBusy)
 	for _, lw := range in.durable {
 		w.takeDurable(lw)
@@ -159,9 +155,7 @@ func (w *worker) takeInputs() time.Duration {
 	w.turns.add(w.now, in.limited)
 	in.calls = w.turns.take(w.now, in.calls)
 	for i := range in.calls[:min(len(in.calls), 4*prefetch.Group)] {
-		if !trial.On(17) {
-			in.calls[i].Prefetch()
-		}
+		in.calls[i].Prefetch()
 	}
 	w.scheduler.noteCalls(in.calls, w.now)
 	eachPrefetched(in.calls, func(c assignedCall) *replica.Replica { return c.replica }, func(c assignedCall) { c.replica.Requests().Handle(c.Call) })
@@ -181,38 +175,10 @@ func (w *worker) takeInputs() time.Duration {
 	return in.since
 }
 
-func (in *inbox) prefetch() {
-	messages := in.messages[:min(len(in.messages), prefetch.Group)]
-	prefetch.Slice(in.durable)
-	prefetch.Whole(messages)
-	calls := in.calls[:min(len(in.calls), 4*prefetch.Group)]
-	prefetch.Whole(calls)
-	for _, lw := range in.durable {
-		prefetch.Value(lw)
-	}
-	for _, d := range messages {
-		prefetch.Value(d.frame)
-	}
-	for i := range calls {
-		calls[i].Prefetch()
-	}
-	for _, lw := range in.durable {
-		prefetch.Slice(lw.appended)
-	}
-	for _, d := range messages {
-		if f := d.frame; f != nil {
-			prefetch.Whole(f.Appends[:min(len(f.Appends), 2048)])
-			prefetch.Slice(f.Acked)
-			prefetch.Slice(f.Kept)
-		}
-	}
-}
-
 // flush hands on what the replicas have produced.
 func (w *worker) flush() {
 	s := w.store
 	w.flushLinks()
-	w.logBatch.Count()
 	if w.hasLogWork() { // first, since it takes the longest
 		w.beginWrite()
 	}

@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"github.com/seamkv/seam/internal/base/trial"
 	"hash/crc32"
 	"iter"
 	"slices"
@@ -51,7 +50,7 @@ const writesTag, keyTag = 2*pb.Number + pb.Bytes, 1*pb.Number + pb.Bytes
 // FirstKeys yields the keys of the first few of some encoded writes, as a hint. It checks nothing.
 func FirstKeys(data []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for rest, fields := data, 32; len(rest) > 0 && (fields > 0 || trial.On(8) && fields > -96); fields-- {
+		for rest, fields := data, 32; len(rest) > 0 && fields > 0; fields-- {
 			var tag uint64
 			var write []byte
 			if tag, _, write, rest = pb.Cut(rest); tag != writesTag {

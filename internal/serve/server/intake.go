@@ -2,9 +2,6 @@ package server
 
 import (
 	"cmp"
-	"github.com/seamkv/seam/internal/base/trial"
-	"github.com/seamkv/seam/internal/net/socket"
-	"runtime"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -57,11 +54,6 @@ func (in *intake) run(conn batches) error {
 			return err
 		}
 		in.split = false
-		f, _ := conn.(*framed)
-		inLine := f != nil && trial.On(18) && st.s.metrics.Streams.Load() > fewStreams
-		if inLine {
-			in.awaitLine(f)
-		}
 		err := conn.next(in)
 		for err == nil && conn.waiting() {
 			err = conn.next(in)
@@ -71,49 +63,11 @@ func (in *intake) run(conn batches) error {
 		if st.turn.End(); err == nil {
 			err = st.answer(conn)
 		}
-		if inLine {
-			<-line
-			if trial.On(19) {
-				runtime.Gosched()
-			}
-		}
 		if err != nil {
 			return err
 		}
-		if !inLine {
-			in.rest()
-		}
+		in.rest()
 	}
-}
-
-var line = make(chan struct{}, max(cores/2, 1))
-
-func (in *intake) enterLine() {
-	select {
-	case line <- struct{}{}:
-		return
-	default:
-	}
-	in.st.mu.Lock()
-	in.st.holdFor(longestRest)
-	in.st.mu.Unlock()
-	line <- struct{}{}
-	if trial.On(20) {
-		runtime.Gosched()
-	}
-}
-
-func (in *intake) awaitLine(f *framed) {
-	if in.enterLine(); f.in.Buffered() > 0 || socket.Unread(f.client.Conn) > 0 {
-		return
-	}
-	in.st.mu.Lock()
-	in.st.holding = true
-	in.st.mu.Unlock()
-	_ = in.st.answer(f)
-	<-line
-	_, _ = f.in.Peek(1)
-	in.enterLine()
 }
 
 // begin comes before the parts of a batch.

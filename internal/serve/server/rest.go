@@ -1,7 +1,6 @@
 package server
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"runtime"
 	"time"
 )
@@ -40,9 +39,6 @@ func (p *pace) restAfter(now time.Duration, owed int64, longest time.Duration) t
 	gap, urgent := time.Duration(float64(p.took)/max(p.brought, 1)), p.urgent
 	p.requests, p.urgent, p.turnAt = 0, false, now
 	stay := time.Duration(stayShare * float64(gap) * p.owed / paceMemory) // Little's law
-	if trial.On(13) && owed > 0 && !urgent {
-		return longest
-	}
 	if rest := min(longest, stay, enoughCompany*gap); owed > 0 && !urgent && rest >= max(leastRest, leastCompany*gap) {
 		return rest
 	}
@@ -54,11 +50,8 @@ var cores = time.Duration(runtime.GOMAXPROCS(0))
 
 func (s *Server) longestRest() time.Duration {
 	rest := min(longestRest, restEach*time.Duration(s.metrics.Streams.Load()-fewStreams)/cores)
-	if rest < leastRest || trial.On(12) {
+	if rest < leastRest {
 		return 0
-	}
-	if trial.On(13) {
-		return min(rest, 4*time.Millisecond)
 	}
 	return min(rest, s.pressure()-calmPressure)
 }
@@ -71,9 +64,7 @@ func (in *intake) rest() {
 	st, longest := in.st, in.st.s.longestRest()
 	st.mu.Lock()
 	rest := in.pace.restAfter(time.Since(st.s.epoch), st.owed, longest)
-	if st.holdFor(rest); rest == 0 && longest > 0 && trial.On(15) {
-		st.holdFor(3 * time.Millisecond)
-	}
+	st.holdFor(rest)
 	st.mu.Unlock()
 	if rest > 0 {
 		st.s.metrics.Rests.Add(1)

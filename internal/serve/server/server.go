@@ -4,7 +4,6 @@ package server
 
 import (
 	"context"
-	"github.com/seamkv/seam/internal/base/trial"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -156,15 +155,6 @@ func New(cfg Config) *Server {
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.lifetime, s.drop = context.WithCancel(context.Background())
 	s.rpc = rpc.NewServer(codec{})
-	trial.Counts.Store(new(func() (ops, writes uint64, took time.Duration) {
-		for _, n := range s.metrics.Writes.Histogram().Counts {
-			writes += n
-		}
-		for _, n := range s.metrics.Reads.Histogram().Counts {
-			ops += n
-		}
-		return ops + writes, writes, s.metrics.Writes.Sum()
-	}))
 	go func() {
 		for sleep.About(s.closing, memory.ReviewEvery) {
 			s.pool.Review(time.Now())

@@ -4,17 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"github.com/seamkv/seam/internal/base/trial"
 	"hash/crc32"
 	"io"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/storage/pagecache"
 )
 
@@ -26,9 +22,8 @@ type Table struct {
 	size int64
 	salt uint64
 	// sums is nil unless they are kept in memory.
-	sums      []byte
-	blockSums []atomic.Uint32
-	bulk      bool
+	sums []byte
+	bulk bool
 	// offset is for Read.
 	offset int64
 	// instead, if it is set, opens the table anew for a read that has failed (rebuild.go).
@@ -91,7 +86,6 @@ func (t *Table) damaged(format string, args ...any) error {
 // KeepSums spares each later read a second one, and returns the memory that this takes.
 func (t *Table) KeepSums() (int64, error) {
 	t.sums = make([]byte, parityAt(t.size)-t.size)
-	t.blockSums = make([]atomic.Uint32, pagesOf(t.size))
 	return int64(len(t.sums)), t.fill(t.sums, t.size)
 }
 
@@ -122,33 +116,10 @@ func (t *Table) ReadPages(buffer *[]byte, offset int64, length int, fill func(f 
 		*buffer = make([]byte, size)
 	}
 	pages := (*buffer)[:size]
-	if t.sums != nil && trial.On(0) {
-		prefetch.Value(&t.sums[from/pageBytes*sumBytes])
-	}
 	if err := fill(t.File, pages, from); err != nil {
 		return nil, err
 	}
 	return pages[offset-from:], t.check(pages, from)
-}
-
-// ReadBlock is ReadPages for a block, which is checked by itself once its pages have vouched for it.
-func (t *Table) ReadBlock(buffer *[]byte, offset int64, length int, fill func(f vfs.File, p []byte, offset int64) error) ([]byte, error) {
-	page := offset / pageBytes
-	if !trial.On(1) || offset+int64(length) <= (page+1)*pageBytes || offset >= t.size {
-		return t.ReadPages(buffer, offset, length, fill)
-	}
-	known := &t.blockSums[page]
-	if sum := known.Load(); sum != 0 {
-		*buffer = slices.Grow((*buffer)[:0], length)[:length]
-		if err := fill(t.File, *buffer, offset); err != nil || crc32.ChecksumIEEE(*buffer) == sum {
-			return *buffer, err
-		}
-	}
-	data, err := t.ReadPages(buffer, offset, length, fill)
-	if err == nil {
-		known.Store(crc32.ChecksumIEEE(data[:length]))
-	}
-	return data, err
 }
 
 func (t *Table) check(pages []byte, offset int64) error {

@@ -44,7 +44,6 @@ type Batch struct {
 	holes, lossy []keys.Span
 	missed       map[string]bool
 	finder
-	ahead           Lookahead
 	stored, encoded []byte // scratch
 }
 

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"cmp"
 	"errors"
-	"github.com/seamkv/seam/internal/base/trial"
 	"sync"
 
 	"github.com/seamkv/seam/api/seampb"
@@ -43,9 +42,6 @@ func (f *finder) committed(e *Engine, hash uint64, key []byte, at int64) (Versio
 		return decodeVersion(ts, f.Found)
 	}
 	if ticket.Missed {
-		if trial.On(0) {
-			e.cache.PrefetchRoom(hash)
-		}
 		newest, err := f.version(e, hash, key, never)
 		if err != nil || newest.Timestamp == 0 {
 			return Version{}, err

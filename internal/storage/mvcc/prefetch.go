@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"github.com/seamkv/seam/internal/base/prefetch"
-	"github.com/seamkv/seam/internal/base/trial"
 	"github.com/seamkv/seam/internal/storage/pointread"
 )
 
@@ -10,8 +9,6 @@ import (
 type Lookahead struct {
 	n      int
 	sought [LookaheadKeys]pointread.Sought
-	keys   [LookaheadKeys][]byte
-	stored []byte
 }
 
 // LookaheadKeys is how many it holds.
@@ -20,7 +17,6 @@ const LookaheadKeys = prefetch.Group
 // Add notes that a key will be read at a timestamp.
 func (l *Lookahead) Add(key []byte, at int64) {
 	l.sought[l.n] = pointread.Sought{Hash: pointread.Hash(key), At: at}
-	l.keys[l.n] = key
 	l.n++
 }
 
@@ -32,14 +28,6 @@ func (l *Lookahead) AddWrite(key []byte) {
 
 // Prefetch is the engine's.
 func (b *Batch) Prefetch(l *Lookahead) { b.e.Prefetch(l) }
-
-// PrefetchEach is Prefetch for some keys.
-func (b *Batch) PrefetchEach(n int, key func(int) []byte) {
-	for i := range n {
-		b.ahead.Add(key(i), never)
-	}
-	b.Prefetch(&b.ahead)
-}
 
 // PrefetchRecord is a hint that Record will soon be asked for one.
 func (b *Batch) PrefetchRecord(key []byte, id RecordID) {
@@ -61,19 +49,5 @@ func (e *Engine) Prefetch(l *Lookahead) {
 		}
 	}
 	e.cache.Prefetch(l.sought[:l.n])
-	if trial.On(2) {
-		missing := l.keys[:0]
-		l.stored = l.stored[:0]
-		for i, x := range l.sought[:l.n] {
-			if from := len(l.stored); x.Missing {
-				l.stored = appendKey(l.stored, l.keys[i], kindVersion)
-				missing = append(missing, l.stored[from:])
-			}
-		}
-		if len(missing) > 1 {
-			e.tables.Prefetch(missing)
-		}
-	}
-	clear(l.keys[:l.n])
 	l.n = 0
 }

@@ -2,9 +2,7 @@ package pagecache
 
 import (
 	"errors"
-	"github.com/seamkv/seam/internal/base/trial"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -33,11 +31,6 @@ var seesPages atomic.Bool
 func readCached(fd uintptr, p []byte, offset int64) (n int, known bool) {
 	if fd == vfs.InvalidFd {
 		return 0, false
-	}
-	if trial.On(9) && len(p) > 0 {
-		v := unix.Iovec{Base: &p[0], Len: uint64(len(p))}
-		n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&v)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
-		return max(int(n), 0), errno == 0 || errno == unix.EAGAIN
 	}
 	n, err := unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT)
 	return max(n, 0), err == nil || errors.Is(err, unix.EAGAIN)

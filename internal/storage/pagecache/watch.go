@@ -1,7 +1,6 @@
 package pagecache
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,29 +67,15 @@ func (fs watchedFS) watched(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &watchedFile{f, fs.watch, f.Fd()}, nil
+	return watchedFile{f, fs.watch}, nil
 }
 
 type watchedFile struct {
 	vfs.File
 	watch *Watch
-	// fd is kept here, since the file has it behind three more pointers, and each is a wait for memory.
-	fd uintptr
 }
 
-func (f *watchedFile) Fd() uintptr {
-	if !trial.On(0) {
-		return f.File.Fd()
-	}
-	return f.fd
-}
-
-func (f *watchedFile) Close() error {
-	f.fd = vfs.InvalidFd
-	return f.File.Close()
-}
-
-func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 	defer f.watch.begin().Add(-1)
 	return f.File.ReadAt(p, offset)
 }

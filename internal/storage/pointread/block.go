@@ -58,7 +58,7 @@ func (b *blockBuffer) readStored(t *tableFile, offset int64, length int) ([]byte
 		return b.ahead.read(t, offset, length, b.streak)
 	}
 	b.ahead.held = nil
-	return t.file.ReadBlock(&b.stored, offset, length, b.fill)
+	return t.file.ReadPages(&b.stored, offset, length, b.fill)
 }
 
 func (b *blockBuffer) fill(f vfs.File, p []byte, offset int64) error {

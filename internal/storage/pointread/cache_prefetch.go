@@ -1,7 +1,6 @@
 package pointread
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"runtime"
 
 	"github.com/seamkv/seam/internal/base/prefetch"
@@ -13,8 +12,6 @@ type Sought struct {
 	At   int64
 	// Replaced is set if the key will then get a new version.
 	Replaced bool
-	// Missing is set by Prefetch if the cache seems to lack the key.
-	Missing bool
 	// position is of the node that was last prefetched for it, or 0 once there is no other.
 	position uint64
 }
@@ -42,12 +39,7 @@ func (c *Cache) Prefetch(group []Sought) {
 				x.position = max(x.position, slot>>tagBits)
 			}
 		}
-		x.Missing = x.position+uint64(len(s.ring)) < s.end
-		if !x.Missing || !trial.On(2) {
-			prefetch.Slice(s.peek(x.position))
-		} else {
-			x.position = 0
-		}
+		prefetch.Slice(s.peek(x.position))
 	}
 	for hop, more := 0, true; more && hop < prefetchHops; hop++ {
 		more = false

@@ -3,7 +3,6 @@ package pointread
 import (
 	"bytes"
 	"encoding/binary"
-	"github.com/seamkv/seam/internal/base/trial"
 	"math/bits"
 	"slices"
 	"sort"
@@ -92,17 +91,9 @@ func (x *index) firstSeparator(run int) []byte {
 	return c.rest[:size]
 }
 
-// prefetch fetches what runOf looks at.
-func (x *index) prefetch() {
-	if prefetch.Slice(x.common); len(x.runs) <= prefetchedRuns {
-		prefetch.Whole(x.heads)
-		prefetch.Whole(x.runs)
-	}
-}
-
 // runOf returns the run at which a search for a key begins.
 func (x *index) runOf(key []byte) int {
-	if !trial.On(0) && len(x.runs) <= prefetchedRuns {
+	if len(x.runs) <= prefetchedRuns {
 		prefetch.Whole(x.heads)
 		prefetch.Whole(x.runs)
 	}

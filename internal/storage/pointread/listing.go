@@ -48,7 +48,6 @@ type table struct {
 type probe struct {
 	filter
 	table *table
-	file  *tableFile // the table's, only to be prefetched
 }
 
 func probesOf(stretches []stretch) *keys.Map[[]probe] {
@@ -57,7 +56,7 @@ func probesOf(stretches []stretch) *keys.Map[[]probe] {
 		probes := make([]probe, len(s.tables))
 		for i, t := range s.tables {
 			if probes[i].table = t; t.file != nil {
-				probes[i].filter, probes[i].file = t.file.filter, t.file
+				probes[i].filter = t.file.filter
 			}
 		}
 		if !bytes.Equal(pieces[len(pieces)-1].Start, s.start) {

@@ -1,7 +1,6 @@
 package pointread
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"sync"
 	"sync/atomic"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/seamkv/seam/internal/base/prefetch"
 	"github.com/seamkv/seam/internal/base/striped"
 	"github.com/seamkv/seam/internal/storage/enginefs"
 )
@@ -136,26 +134,6 @@ func (s *Tables) Seek(f *Lookup) (ts int64, ok bool) {
 	return 0, false
 }
 
-// Prefetch has the processor load the filters that lookups of a few stored prefixes will ask. It is only a hint, so it pins nothing.
-func (s *Tables) Prefetch(prefixes [][]byte) {
-	l := s.listing.Load()
-	if !l.listed {
-		return
-	}
-	var room [prefetch.Group][]probe
-	found := room[:len(prefixes)]
-	l.probes.AtEach(prefixes, found)
-	for _, probes := range found {
-		prefetch.Whole(probes)
-	}
-	for n, probes := range found {
-		hash := filterHash(prefixes[n])
-		for i := range probes {
-			probes[i].prefetch(hash)
-		}
-	}
-}
-
 // latest finds the latest entry with a prefix, from f.from on. It cannot stop at the first
 // table that has one, since a compaction may cut between two versions and move the newer down.
 func (s *Tables) latest(f *Lookup, probes []probe, prefix []byte, hash uint64) (ts int64, deleted bool, err error) {
@@ -165,26 +143,11 @@ func (s *Tables) latest(f *Lookup, probes []probe, prefix []byte, hash uint64) (
 	}
 	for i := range probes {
 		t := probes[i].table
-		if !probes[i].mayHave(hash) {
-			continue
-		}
-		if trial.On(0) {
-			prefetch.Value(probes[i].file)
-			prefetch.Value(t)
-			if probes[i].file != nil {
-				prefetch.Slice(t.last)
-				prefetch.Value(t.file.file)
-				t.file.index.prefetch()
-			}
-		}
-		if t.endsBefore(prefix) {
+		if !probes[i].mayHave(hash) || t.endsBefore(prefix) {
 			continue
 		}
 		if t.file == nil {
 			return 0, false, errNotPlain
-		}
-		if trial.On(0) {
-			prefetch.Behind(t.file.file.File)
 		}
 		found, err := c.seekPrefix(s, t, f.from, prefix, ts)
 		if err != nil {

@@ -3,7 +3,6 @@ package raftlog
 import (
 	"bytes"
 	"fmt"
-	"github.com/seamkv/seam/internal/base/trial"
 )
 
 // Batch is changes to any number of ranges, which survive a crash together or
@@ -13,11 +12,10 @@ import (
 // must those of a range that takes a dropped one's ID. A Batch left unwritten
 // keeps old segments from being freed.
 type Batch struct {
-	log                  *Log
-	records              []byte
-	ranges               []*Range
-	buffers              buffers
-	appended, unreleased int64
+	log     *Log
+	records []byte
+	ranges  []*Range
+	buffers buffers
 }
 
 // NewBatch returns an empty Batch.
@@ -93,22 +91,9 @@ func (b *Batch) Append(r *Range, first, term uint64, entries ...[]byte) {
 		cost, size = cost+s.cost(), size+int64(len(e))
 	}
 	r.unplaced += len(entries)
-	b.appended, b.unreleased = b.appended+cost, b.unreleased+size
-	if !trial.On(3) || b.appended > b.log.opts.MaxBytes>>14 {
-		b.Count()
-	}
-}
-
-// Count brings the log's counts up to date.
-func (b *Batch) Count() {
-	if b.appended != 0 {
-		b.log.live.Add(b.appended)
-		b.log.demand.appended.Add(b.appended)
-	}
-	if b.unreleased != 0 {
-		b.log.unreleased.Add(b.unreleased)
-	}
-	b.appended, b.unreleased = 0, 0
+	b.log.live.Add(cost)
+	b.log.demand.appended.Add(cost)
+	b.log.unreleased.Add(size)
 }
 
 func newSlot(position uint64, encoded []byte) slot {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/seamkv/seam/internal/base/trial"
 	"io"
 	"io/fs"
 
@@ -140,7 +139,7 @@ func (l *Log) openMark() (err error) {
 			return err
 		}
 	}
-	return errors.Join(trial.SyncData(file), diskfile.SyncDir(l.fs, l.fs.PathDir(l.opts.MarkPath)))
+	return errors.Join(file.SyncData(), diskfile.SyncDir(l.fs, l.fs.PathDir(l.opts.MarkPath)))
 }
 
 // Adopt marks the last frame that Open found, if a crash or an earlier release left it unmarked. Call it before
@@ -183,7 +182,7 @@ func (l *Log) writeMark(sequence uint64) error {
 	if _, err := m.file.WriteAt(head, int64(m.page)*pageBytes); err != nil {
 		return err
 	}
-	return trial.SyncData(m.file)
+	return m.file.SyncData()
 }
 
 // fillPageLocked ends the queued frame at the end of a page, so that no later write, which may fail, touches

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"math/bits"
 
 	"github.com/seamkv/seam/internal/base/invariant"
@@ -77,11 +76,6 @@ func (b *Batch) Reuse(r *Range, index uint64) {
 	if through, first := min(index, r.LastIndex()-uint64(r.unplaced)), r.firstCached(); through >= first {
 		for _, entry := range r.cache.all()[:through-first+1] {
 			b.buffers.takeBack(entry)
-			b.unreleased -= int64(len(entry))
-		}
-		r.cache.dropFront(int(through - first + 1))
-		if !trial.On(3) {
-			b.Count()
 		}
 	}
 	r.Release(index)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/seamkv/seam/internal/base/trial"
 	"io"
 	"slices"
 	"sort"
@@ -75,7 +74,7 @@ func (s *segment) write(b []byte, offset int64) error {
 	if _, err := s.file.WriteAt(b, offset); err != nil {
 		return err
 	}
-	return trial.SyncData(s.file)
+	return s.file.SyncData()
 }
 
 // read fills b. If it may wait, it is safe while the file is being closed.

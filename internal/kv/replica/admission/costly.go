@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/seamkv/seam/internal/base/trial"
 	"maps"
 	"slices"
 
@@ -55,11 +54,6 @@ func (q *Queue) withoutCostly(calls []Call) (_, costly []Call) {
 			}
 			for _, w := range p.writes.Writes {
 				q.examine(b, w)
-			}
-		}
-		if trial.On(8) {
-			for group := range slices.Chunk(calls[:min(len(calls), 128)], mvcc.LookaheadKeys) {
-				b.PrefetchEach(len(group), func(i int) []byte { return group[i].Request.Write.Key })
 			}
 		}
 		calls = slices.DeleteFunc(calls, func(c Call) bool {
