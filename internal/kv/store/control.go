@@ -127,6 +127,7 @@ func (c *control) tick() {
 	c.receiver.Tick()
 	s.syncer.relieveLog()
 	c.compareInherited()
+	c.hurryJobs()
 	if c.ticks++; c.ticks%checkpointTicks == 0 {
 		s.syncer.syncEngine(true)
 	}
