@@ -43,11 +43,6 @@ var nodeColumns = []struct {
 	{"round-ms", `seam_wait_seconds{cause="cpu"}`, 0.001},
 	{"engine-GiB*10", "seam_engine_disk_bytes", 1 << 30 / 10},
 	{"values-GiB*10", "seam_engine_value_bytes", 1 << 30 / 10},
-	{"dead-GiB*10", "seam_engine_dead_value_bytes", 1 << 30 / 10},
-	{"history-GiB*10", "seam_history_bytes", 1 << 30 / 10},
-	{"collection-s", "seam_collection_delay_seconds", 1},
-	{"debt-GiB*10", "seam_engine_compaction_debt_bytes", 1 << 30 / 10},
-	{"engine-MB/s", "seam_engine_written_bytes_total", 1e6},
 	{"free-GiB*10", "seam_disk_free_bytes", 1 << 30 / 10},
 }
 

@@ -131,7 +131,6 @@ func (s scrape) store(st store.Stats) {
 	s.counter("requests_refused_total", "Requests that the store answered with an error.", st.Refused)
 	s <- prometheus.MustNewConstMetric(describe("background_rest_seconds_total", "Time for which snapshots and garbage collection yielded to requests."),
 		prometheus.CounterValue, st.Rested.Seconds())
-	s.gauge("collection_delay_seconds", "The longest that a replica with much expired history has been waiting for its collection.", st.CollectionDelay.Seconds())
 	s.gauge("avoided", "The part of its ranges, from 0 to 1, that this node does not lead because it is slower than its peers.", st.Pace.Shed)
 	for cause, wait := range st.Pace.Waits {
 		s.gauge("wait_seconds", "The waits by which this node is compared with its peers.", wait.Seconds(), "cause", strings.ToLower(peers.Cause(cause).String()))
@@ -148,8 +147,6 @@ func (s scrape) store(st store.Stats) {
 func (s scrape) engine(m mvcc.Metrics) {
 	s.gauge("engine_disk_bytes", "The size of the state engine's files.", float64(m.DiskBytes))
 	s.gauge("engine_value_bytes", "The size of the files that keep values apart from their keys, with the dead values that are not yet freed.", float64(m.ValueBytes))
-	s.gauge("engine_dead_value_bytes", "About how much of those files is dead.", float64(m.DeadValueBytes))
-	s.counter("engine_written_bytes_total", "Bytes written to tables and value files.", uint64(m.WrittenBytes))
 	s.gauge("engine_l0_sublevels", "Overlapping tables in the engine's top level.", float64(m.L0Sublevels))
 	s.gauge("engine_compaction_debt_bytes", "Data waiting to be compacted.", float64(m.CompactionDebt))
 	s.counter("engine_flushes_total", "Memtables flushed.", uint64(m.Flushes))

@@ -9,7 +9,6 @@ import (
 	"github.com/seamkv/seam/internal/base/settings"
 	"github.com/seamkv/seam/internal/kv/eval"
 	"github.com/seamkv/seam/internal/kv/peers"
-	"github.com/seamkv/seam/internal/kv/storeenv"
 	"github.com/seamkv/seam/internal/kv/wire"
 )
 
@@ -25,18 +24,6 @@ const (
 
 // HistoryKept is how old history is before it is collected, unless it is pinned.
 func HistoryKept(s *settings.Settings) time.Duration { return max(s.HistoryKeep, minHistory) }
-
-// Patience is how long a job may take, from when it is queued, before more is stored than the settings call for.
-// It is 0 for the jobs that need not keep up with the writes.
-func Patience(s *settings.Settings, urgency storeenv.Urgency) time.Duration {
-	switch urgency {
-	case storeenv.Forgetting:
-		return max(s.RequestKeep, minHistory) / 2
-	case storeenv.Collecting, storeenv.Reclaiming, storeenv.Urgent:
-		return HistoryKept(s) / 2
-	}
-	return 0
-}
 
 // worthRaising reports whether the range has reason to raise its GC threshold to a time.
 func (ctl *Controller) worthRaising(history int64) bool {

@@ -4,7 +4,6 @@ package eval
 
 import (
 	"flag"
-	"fmt"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -86,15 +85,7 @@ func BenchmarkLedger(b *testing.B) {
 	defer close(l.collections)
 	before, seconds := e.Metrics(), 0
 	var reclaiming sync.Mutex
-	mvcc.TrialReport(1)
-	last, lastCPU := before, cpuTime()
 	for b.Loop() {
-		if seconds%360 == 359 {
-			m, writes := e.Metrics(), float64(360*ledgerWrites / *ledgerScale)
-			println(seconds, fmt.Sprintf("all=%.0f cpu=%.1f tables=%d values=%d dead=%d debt=%d |", float64(m.WrittenBytes-last.WrittenBytes)/writes, float64((cpuTime()-lastCPU).Microseconds())/writes,
-				(m.TableBytes-m.ValueBytes)>>20, m.ValueBytes>>20, m.DeadValueBytes>>20, m.CompactionDebt>>20), mvcc.TrialReport(writes))
-			last, lastCPU = m, cpuTime()
-		}
 		background.Go(labeled(b, "sync", func() { l.check(e.SyncUndeferred()) }))
 		background.Go(labeled(b, "tidy", e.Tidy))
 		if seconds++; seconds%2 == 0 && reclaiming.TryLock() {

@@ -232,7 +232,7 @@ func (w *ledgerWorker) considerGC(i int) {
 	end, _ := w.locate(nil, ledgerKey(2*(i+1)*rangeAccounts))
 	options := mvcc.GCOptions{Closed: w.now, GCThreshold: threshold, MaxKeys: 2048}
 	w.collections <- func() {
-		v, err := w.engine.PinForScan(keys.Span{Start: start, End: end}, mvcc.Tombstones{})
+		v, err := w.engine.Pin(keys.Span{Start: start, End: end}, mvcc.Tombstones{})
 		if err != nil {
 			w.Error(err)
 			return

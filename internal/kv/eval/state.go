@@ -126,16 +126,8 @@ func (s *State) HasExpiredRequests() bool {
 // WorthCollecting reports whether it is time to raise the GC threshold to keep before now.
 func (s *State) WorthCollecting(threshold, keep int64) bool {
 	since := s.OldestGarbage()
-	worthwhile := s.MuchHistory() || since < threshold-(overdueFactor-1)*keep
+	worthwhile := s.GarbageBytes*worthwhileShare >= s.LiveBytes || since < threshold-(overdueFactor-1)*keep
 	return since != 0 && since <= threshold && worthwhile
-}
-
-// MuchHistory reports whether old versions are a worthwhile share of the range.
-func (s *State) MuchHistory() bool { return s.GarbageBytes*worthwhileShare >= s.LiveBytes }
-
-// ManyRequests is the same for the records of request IDs.
-func (s *State) ManyRequests() bool {
-	return (s.NamedBytes+s.DatedBytes)*worthwhileShare >= s.LiveBytes
 }
 
 // WorthReclaiming reports whether a GC threshold would free enough room of deleted keys to hurry for.

@@ -21,9 +21,7 @@ const (
 // replica does so at its own pace. A collection also counts the range, after a split or a span delete.
 type collector struct {
 	replica *Replica
-	// queued has the queues that the replica waits in. It joins another when its collection becomes more urgent.
-	queued  [storeenv.Urgent + 1]bool
-	running bool
+	queued  bool
 	// collectedTo is the GC threshold of the last whole collection.
 	collectedTo int64
 	// recountAt is when a span delete may next cause one.
@@ -32,76 +30,30 @@ type collector struct {
 
 // consider queues a collection if there is something to count or to remove.
 func (c *collector) consider() {
-	if c.running {
-		return
-	}
-	r := c.replica
-	urgency, due := c.urgency()
-	if !due {
-		r.requests.EndDebt()
-		return
-	}
-	if debt := c.debt(); debt != storeenv.Idle {
-		r.requests.BeginDebt(controller.Patience(r.env.Settings(), debt))
-	}
-	if c.queued[urgency] {
-		return
-	}
-	c.queued[urgency] = true
-	enqueue := func() { r.host.Background(urgency, func() storeenv.Job { return c.takeTurn(urgency) }) }
-	if r.machine.Data.Vacant() {
-		r.BeforeClearing(enqueue)
-	} else {
-		enqueue()
-	}
-}
-
-// urgency reports whether another collection is due, and who waits for it.
-func (c *collector) urgency() (_ storeenv.Urgency, due bool) {
 	r := c.replica
 	d := &r.machine.Data
-	switch {
-	case !r.gate.State().HasData():
-		return storeenv.Idle, false
-	case d.Divided, d.SizeStale && r.clock.Due(c.recountAt):
-		return storeenv.Urgent, true
-	case !c.hasExpiredHistory() && !d.HasExpiredRequests(), controller.SoonVacant(r.env.Settings(), d, d.GCThreshold): // a merge may have raised the threshold
-		return storeenv.Idle, false
-	case d.Vacant():
-		return storeenv.Urgent, true // it takes no time
-	case d.WorthReclaiming(d.GCThreshold):
-		return storeenv.Reclaiming, true
+	if c.queued || !r.gate.State().HasData() {
+		return
 	}
-	return c.debt(), true
-}
-
-func (c *collector) hasExpiredHistory() bool {
-	d := &c.replica.machine.Data
 	since := d.OldestGarbage()
-	return since != 0 && since <= d.GCThreshold && c.collectedTo < d.GCThreshold
-}
-
-// debt is Idle unless a collection would free a worthwhile share of the range.
-func (c *collector) debt() storeenv.Urgency {
-	d, s := &c.replica.machine.Data, c.replica.env.Settings()
-	history, requests := c.hasExpiredHistory() && d.MuchHistory(), d.HasExpiredRequests() && d.ManyRequests()
+	expired := since != 0 && since <= d.GCThreshold && c.collectedTo < d.GCThreshold || d.HasExpiredRequests()
+	urgency := storeenv.Idle
 	switch {
-	case requests && (!history || s.RequestKeep < s.HistoryKeep):
-		return storeenv.Forgetting
-	case history:
-		return storeenv.Collecting
+	case d.Divided, d.SizeStale && r.clock.Due(c.recountAt):
+		urgency = storeenv.Urgent
+	case !expired, controller.SoonVacant(r.env.Settings(), d, d.GCThreshold): // a merge may have raised the threshold
+		return
+	case d.Vacant():
+		urgency = storeenv.Urgent // it takes no time
+	case d.WorthReclaiming(d.GCThreshold):
+		urgency = storeenv.Reclaiming
 	}
-	return storeenv.Idle
-}
-
-// takeTurn returns nil if another queue has done the work, or will do it at a quicker pace.
-func (c *collector) takeTurn(in storeenv.Urgency) storeenv.Job {
-	c.queued[in] = false
-	if urgency, due := c.urgency(); due && urgency <= in && !c.running {
-		return c.start()
+	c.queued = true
+	if r.machine.Data.Vacant() {
+		r.BeforeClearing(func() { r.host.Background(urgency, c.start) })
+	} else {
+		r.host.Background(urgency, c.start)
 	}
-	c.consider()
-	return nil
 }
 
 // vacate clears a range in which all is garbage, without visiting its keys. The
@@ -127,10 +79,11 @@ func (c *collector) start() storeenv.Job {
 	}
 	data, ok := r.pinBy(r.env.Engine.PinForScan, keys.Span{})
 	if !ok {
+		c.queued = false
 		return nil
 	}
 	d := &r.machine.Data
-	c.running, r.machine.Counting, d.SizeStale = true, d.SizeStale, false
+	r.machine.Counting, d.SizeStale = d.SizeStale, false
 	options := d.Thresholds()
 	options.MaxKeys = storeenv.StepKeys
 	return &gcJob{View: data.Linger(), replica: r, track: r.machine.Track, epoch: r.View().Epoch, began: r.host.Now(), before: *d, options: options}
@@ -151,7 +104,6 @@ func (j *gcJob) Step() (bool, error) {
 	r := j.replica
 	garbage, done, err := j.FindGarbage(j.options)
 	if err != nil {
-		r.host.Post(r.requests.EndDebt) // slower writers would not mend that
 		return true, err
 	}
 	current, err := r.gate.WhileUnchanged(j.epoch, func() error { return r.env.Engine.Collect(garbage, j.track) })
@@ -168,14 +120,13 @@ func (c *collector) finish(j *gcJob, tally mvcc.Tally) {
 	r := c.replica
 	d := &r.machine.Data
 	counting := r.machine.Counting
-	c.running, r.machine.Counting = false, false
+	c.queued, r.machine.Counting = false, false
 	if r.View().Epoch != j.epoch {
 		d.SizeStale = d.SizeStale || counting
 		c.consider()
 		return
 	}
 	d.Recount(tally, &j.before)
-	r.requests.EndDebt()
 	c.recountAt = r.host.Now() + min(recountShare*(r.host.Now()-j.began), longestRecountPause)
 	if d.LateTombstones == j.before.LateTombstones { // or the pass did not see all that it would drop (R31)
 		d.Tombstones, c.collectedTo = d.Tombstones.DropThrough(j.options.GCThreshold), j.options.GCThreshold

@@ -127,7 +127,6 @@ func (c *control) tick() {
 	c.receiver.Tick()
 	s.syncer.relieveLog()
 	c.compareInherited()
-	c.hurryJobs()
 	if c.ticks++; c.ticks%checkpointTicks == 0 {
 		s.syncer.syncEngine(true)
 	}

@@ -165,8 +165,6 @@ type Stats struct {
 	// work has yielded to it.
 	Pressure, Rested time.Duration
 	Pace             peers.Pace
-	// CollectionDelay is the longest that a replica has been waiting for a collection that would free much.
-	CollectionDelay time.Duration
 }
 
 // Stats takes time in proportion to the number of replicas.
@@ -182,7 +180,7 @@ func (s *Store) Stats() Stats {
 		Reads: c.Reads.Load(), FollowerReads: c.FollowerReads.Load(), Refused: c.Refused.Load(), Fetches: c.Fetches.Load(),
 		Transactions: c.Transactions.Load(), Conflicts: c.Conflicts.Load(), Recoveries: c.Recoveries.Load(),
 		Pressure: s.Pressure(), Rested: time.Duration(s.control.rested.Load()), Pace: s.env.Peers.Pace(s.env.Store),
-		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(), Relayed: s.env.Peers.Relayed(), CollectionDelay: s.collectionDelay(),
+		StagedBytes: s.staging.Bytes(), LogBytes: s.env.Log.Bytes(), Relayed: s.env.Peers.Relayed(),
 	}
 	for r := range replica.Prefetched(s.index.unordered()) {
 		v := r.View()

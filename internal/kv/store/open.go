@@ -46,7 +46,6 @@ func Open(cfg Config) (*Store, error) {
 	s.scans.store, s.callFetches.store, s.replicaFetches.store, s.syncer.store, s.logWriter.store = s, s, s, s, s
 	s.jobs = [...]jobQueue{
 		storeenv.Idle: {pace: idlePace, slots: 1}, storeenv.Checking: {pace: idlePace, slots: 1},
-		storeenv.Forgetting: {pace: idlePace, slots: 1}, storeenv.Collecting: {pace: idlePace, slots: 1},
 		storeenv.Vouching: {pace: urgentPace, slots: 2}, storeenv.Reclaiming: {pace: reclaimPace, slots: 1}, storeenv.Urgent: {pace: urgentPace, slots: 2},
 	}
 	random := rand.New(rand.NewPCG(cfg.Seed, 0))

@@ -31,7 +31,7 @@ func TestBackgroundWorkYieldsButNeverStops(t *testing.T) {
 		s, job := cluster.stores[0], &slowJob{c: cluster}
 		press := func() bool { s.control.pressure.note(c.delay); return false }
 		cluster.runUntil(2*time.Second, press)
-		s.workers[0].Background(storeenv.Idle, func() storeenv.Job { return job })
+		s.jobs[storeenv.Idle].run(s.Store, job)
 		cluster.runUntil(time.Second, press)
 		if job.steps < c.least || job.steps > c.most {
 			t.Errorf("with the foreground waiting %v, a job took %d steps in a second", c.delay, job.steps)

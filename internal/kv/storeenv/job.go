@@ -10,10 +10,6 @@ const (
 	Checking
 	// Vouching jobs are the digests that a range's other changes wait for.
 	Vouching
-	// Forgetting jobs remove expired request IDs, and Collecting jobs old versions, from a range of which those are
-	// a worthwhile share. So their work is in proportion to the writes, and they must keep up with those.
-	Forgetting
-	Collecting
 	// Reclaiming jobs give back the room of deleted data.
 	Reclaiming
 	// Urgent jobs hold up a split or a merge.

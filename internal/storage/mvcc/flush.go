@@ -112,14 +112,6 @@ func (e *Engine) flushBuffer(b *buffer.Buffer, enclosing bool) (err error) {
 		return err
 	}
 	f.apart = nil
-	trialAdd("#flushes", 1)
-	for _, v := range f.values {
-		trialAdd("values", v.Size)
-	}
-	for _, path := range f.paths {
-		info, _ := e.disk.Stat(path)
-		trialAdd("flush", info.Size())
-	}
 	e.values.Add(f.values)
 	if err := e.ingest(f.paths, keys.Span{}, b.Number+1); err != nil {
 		return e.gathering.noteUnused(f.values, err)

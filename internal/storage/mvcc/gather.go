@@ -161,7 +161,7 @@ func (g *gathering) runIfDue(ctx context.Context, written int64) error {
 		u = pressedUrge
 	case quiet && removed >= all/urges[deletedUrge].tallyAt:
 		u = deletedUrge
-	case !quiet && removed < all/urges[usualUrge].tallyAt && room > all && trial("ROOMY", 0) == 1:
+	case !quiet && removed < all/urges[usualUrge].tallyAt && room > all:
 		u = leastUrge
 	}
 	g.written = written
@@ -211,7 +211,6 @@ func (u *usage) dead() int64 { return u.Size - u.live }
 func (g *gathering) choose(ctx context.Context, u urge) error {
 	counted, removed := g.dead.Load(), g.removed.Swap(0)
 	g.unsure.Store(0)
-	trialAdd("#tallies", 1)
 	if err := g.e.flush(); err != nil { // for the deletions
 		return err
 	}
@@ -463,16 +462,6 @@ func (p *piece) commit() error {
 		return err
 	}
 	p.copies = nil
-	for _, v := range added {
-		trialAdd("copies", v.Size)
-	}
-	for _, v := range p.emptied {
-		trialAdd("emptied", v.Size)
-	}
-	for _, path := range p.paths {
-		info, _ := e.disk.Stat(path)
-		trialAdd("pointers", info.Size())
-	}
 	e.values.Add(added)
 	if err := e.ingest(p.paths, keys.Span{}, e.receipts.unflushed); err != nil {
 		return e.gathering.noteUnused(added, err)

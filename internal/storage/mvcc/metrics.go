@@ -9,9 +9,7 @@ import (
 type Metrics struct {
 	// DiskBytes counts every file, TableBytes the tables and the value files in use, and ValueBytes only the latter.
 	DiskBytes, TableBytes, ValueBytes int64
-	// DeadValueBytes estimates the part of ValueBytes that nothing points to.
-	DeadValueBytes int64
-	L0Sublevels    int
+	L0Sublevels                       int
 	// CompactionDebt estimates the bytes that are waiting to be compacted.
 	CompactionDebt       int64
 	Flushes, Compactions int64
@@ -35,7 +33,6 @@ func (e *Engine) Metrics() Metrics {
 		DiskBytes:      int64(m.DiskSpaceUsage()) + e.values.Bytes() + e.values.RetiredBytes(),
 		TableBytes:     total.TablesSize + e.values.Bytes(),
 		ValueBytes:     e.values.Bytes(),
-		DeadValueBytes: min(max(e.gathering.dead.Load(), 0), e.values.Bytes()),
 		L0Sublevels:    int(m.Levels[0].Sublevels),
 		CompactionDebt: int64(m.Compact.EstimatedDebt),
 		Flushes:        m.Flush.Count + e.flusher.count.Load(),

@@ -88,11 +88,6 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 			FlushEnd:       e.flushEnded,
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				e.noteReshaped()
-				if info.Reason != "move" {
-					for _, t := range info.Output.Tables {
-						trialAdd(fmt.Sprintf("%.4s>L%d", info.Reason, info.Output.Level), int64(t.Size))
-					}
-				}
 				if info.Err == nil { // or each retry on a full disk would keep an iterator
 					e.janitor.compactionEnded()
 				} else if errors.Is(info.Err, syscall.ENOSPC) {
@@ -117,11 +112,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 	o.Levels[0].IndexBlockSize = 4 << 10 // so that Pebble loads only the part of an index that it needs
 	pointread.Prepare(o, timestampIfAny)
 	o.Experimental.FileCacheShards = int(max(1, min(e.opts.CacheBytes>>24, 16)))
-	o.Experimental.LevelMultiplier = trial("MULT", 5)
-	o.L0CompactionThreshold = trial("L0", 20)
-	o.LBaseMaxBytes = int64(trial("BASE", 4)) * memTable
-	o.Experimental.TombstoneDenseCompactionThreshold = float64(trial("DENSE", 10)) / 100
-	o.Experimental.ReadSamplingMultiplier = int64(trial("READS", 0))
+	o.Experimental.LevelMultiplier = 5
 	o.Experimental.IngestSplit = func() bool { return true } // a run's tables often lie in a gap of another
 	o.EnsureDefaults()
 	return o

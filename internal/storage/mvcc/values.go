@@ -48,9 +48,9 @@ func isVersion(stored []byte) bool {
 // A separator chooses the versions of a flush or an import that go to value files, and writes those.
 type separator struct {
 	// A version that a later one has replaced will be collected soon, and then its whole file is garbage.
-	newest, replaced, updated *valuefile.Writer
-	from                      int
-	pointer                   []byte
+	newest, replaced *valuefile.Writer
+	from             int
+	pointer          []byte
 
 	// Small values are compressed only in a table's blocks. So they stay there while samples of them shrink well.
 	shrinks            bool
@@ -63,11 +63,7 @@ const sampleBytes, sampleGap = 4 << 10, 256 << 10
 
 // newSeparator returns nil if all values must stay in the tables.
 func (e *Engine) newSeparator() *separator {
-	s := e.separatorOf(e.values.NewWriter(), e.values.NewWriter())
-	if s != nil && trialSplit > 0 {
-		s.updated = e.values.NewWriter()
-	}
-	return s
+	return e.separatorOf(e.values.NewWriter(), e.values.NewWriter())
 }
 
 func (e *Engine) separatorOf(newest, replaced *valuefile.Writer) *separator {
@@ -89,8 +85,6 @@ func (s *separator) place(stored, value, previous []byte) ([]byte, error) {
 	w := s.newest
 	if sameOwner(stored, previous) {
 		w = s.replaced
-	} else if s.updated != nil && v.Count > 1 {
-		w = s.updated
 	}
 	p, err := w.Add(stored, value, byte(len(value)-len(v.Value)))
 	s.pointer = p.Append(s.pointer[:0])
@@ -113,10 +107,6 @@ func (s *separator) finish() ([]valuefile.Info, error) {
 	}
 	newest, err := s.newest.Finish()
 	replaced, other := s.replaced.Finish()
-	if s.updated != nil {
-		updated, _ := s.updated.Finish()
-		replaced = slices.Concat(replaced, updated)
-	}
 	return append(newest[:len(newest):len(newest)], replaced...), errors.Join(err, other)
 }
 

@@ -20,7 +20,7 @@ const (
 // It counts writes, and not the range's lead, or a reader of the future could hold them all back.
 type writeRate struct {
 	paidAt time.Duration
-	// rationPaidAt is when the bytes so far will have been within the ration.
+	// rationPaidAt is when the bytes so far will have been within the Raft group's ration.
 	rationPaidAt time.Duration
 }
 

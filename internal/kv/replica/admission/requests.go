@@ -40,7 +40,6 @@ type Queue struct {
 	// reach is no earlier than the closed timestamp will be after those.
 	reach int64
 	rate  writeRate
-	debt  debt
 	// appliedAt is when the log last got on.
 	appliedAt time.Duration
 	// Applying leaves answers and retries, which wait for the batch to be committed.

@@ -147,7 +147,7 @@ func (q *Queue) stepApplied(w *seampb.Write, response *seampb.Response) {
 	if w.Step.Unlocks() && q.leading != nil {
 		q.leading.waits.noteUnlock(w.Step.Parts)
 	}
-	if len(w.Step.Parts) > 0 && q.ration() != 0 {
+	if len(w.Step.Parts) > 0 && q.raft.Replicator().Ration() != 0 {
 		response.Step.Pause = int64(max(q.rate.nextRation()-q.host.Now(), 0))
 	}
 	// The store finds a key's range by itself, so nothing else would tell the coordinator of a split.

@@ -67,7 +67,7 @@ func (q *Queue) ProposeWaiting() {
 		return
 	} else if q.anyFenceable() && q.fencedOff() {
 		q.proposeSteps()
-	} else if ration := q.ration(); ration != 0 {
+	} else if ration := q.raft.Replicator().Ration(); ration != 0 {
 		q.proposeRationed(ration)
 	} else {
 		q.proposeWaitingWrites(false)
