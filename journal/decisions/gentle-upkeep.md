@@ -10,7 +10,7 @@ Value files grew through every six-minute run, and the p99 rose once they were b
 
 ## Where the bytes go
 
-Four minutes are no steady state. This is `BenchmarkLedger` at a fiftieth of the size, in stretches of six simulated minutes. The commit "trial: count the bytes of each kind of background work", on a branch, has the counters.
+Four minutes are no steady state. This is `BenchmarkLedger` at a fiftieth of the size, in stretches of six simulated minutes. The commit "trial: count the bytes of each kind of background work" has the counters.
 These are single runs on crowded cores, with the files in memory.
 
     go test ./internal/kv/eval -run - -bench 'Ledger$' -benchtime 2161x -ledger.scale 50
